@@ -58,7 +58,7 @@ async def measure(url, folder):
             await timed(f"Traffic by {kind}, for 30 days", reports.traffic(db, kind, month, 50, reports.Copies()))
         await timed("Today's 500 busiest links", reports.traffic(db, "link", month[-1:], 500, reports.Copies()))
         await timed("The 50 most read datasets", db.read(partial(reads.most_read, scope=None, most=50)))
-        await db.run(partial(reads.note, by_dataset=dict.fromkeys(range(1, 500_000, 5), 1)))
+        await reads.note(db, reads.Note(0, 1, 1, list(range(1, 500_000, 5)), [1] * 100_000))
         await timed("Adding up the reads of 100,000 datasets", db.run(reads.fold))
 
 

@@ -28,7 +28,7 @@ import click
 import psutil
 
 from benchmarks import background
-from kestrel.model.names import INCARNATION_SUFFIX, replica_path
+from kestrel.model.names import own_name, replica_path
 from kestrel.standin import synthetic
 from tests.support.cluster import Cluster, wait_until
 
@@ -260,9 +260,7 @@ def lost(files, losing, cores, sync):
             lambda: cluster.client.get("/v1/audit", store="A")[0]["losses"] == {"repaired": losing}, 3600, every=0.5
         )
         ended, cpu = time.monotonic(), cpu_seconds(cluster) - cpu_before
-        back = {
-            INCARNATION_SUFFIX.sub("", path.name): zlib.adler32(path.read_bytes()) for path in cluster.store_files("A")
-        }
+        back = {own_name(path.name).name: zlib.adler32(path.read_bytes()) for path in cluster.store_files("A")}
         assert back == {name: synthetic.facts(name)[1] for name in map(archive.name, numbers)}
         cluster.check()
         report(

@@ -75,6 +75,7 @@ class Dataset(NamedTuple):
     open: bool = True
     attached: bool = True  # If not, its files are in no dataset, which takes a quarter less disk. It has no rule then.
     lenders: int = 0  # If there are several cells, its files are in so many others than its home.
+    apart: timedelta = timedelta()  # Between its copies' checks. Without, they pass for an upload and its guard copy.
 
     def file(self, number):
         return f"{self.name}.{number:08d}"
@@ -106,6 +107,17 @@ class Loaded(NamedTuple):
         [id_] = (piece.id_of(number) for piece in self.pieces if number in piece.numbers)
         return replica_path(self.scope, self.dataset.file(number), id_, incarnation)
 
+    def state(self, time):
+        """The replicas, locks and datasets of each of its files, as in `file_states`."""
+        times = {id_: time + number * self.dataset.apart for number, id_ in enumerate(self.store_ids)}
+        return (
+            packing.pack_replicas(Replica(id_, id_, ReplicaState.AVAILABLE, at, at) for id_, at in times.items()),
+            packing.pack_locks(
+                frozenset(Lock(self.rule, at, self.owner) for at in self.store_ids if self.dataset.ruled)
+            ),
+            packing.pack_ids(frozenset([self.id] if self.dataset.attached else [])),
+        )
+
     @property
     def other_cells(self):
         return {home_of(piece.first_id) for piece in self.pieces if self.dataset.attached} - {home_of(self.id)}
@@ -121,41 +133,45 @@ def load(database_url, scope, datasets, *, container=None, jobs=None, home=None,
     datasets = list(datasets)
     if any(len(each.stores) != 1 and not (each.ruled and each.stores) for each in datasets):
         raise ValueError("A dataset needs a store, and a rule if it has several: spare replicas would be deleted.")
-    urls = asyncio.run(_with_catalogue(database_url, _prepare, scope))
+    urls = asyncio.run(with_catalogue(database_url, prepare, scope))
     dids = [Did(scope, one.name) for one in datasets]
     wishes = dict(zip(dids, cycle(urls if home is None else [home]), strict=False))
-    won = asyncio.run(_with_catalogue(database_url, _claim_datasets, wishes, again))
+    won = asyncio.run(with_catalogue(database_url, _claim_datasets, wishes, again))
     if strays := [did for did, cell in won.items() if cell not in urls]:
         raise ValueError(f"The name {strays[0]} belongs to a cell that takes no births. Choose another prefix.")
-    loaded = _number(urls, scope, [(one, won[did]) for one, did in zip(datasets, dids, strict=True) if did in won])
+    loaded = give_ids(urls, scope, [(one, won[did]) for one, did in zip(datasets, dids, strict=True) if did in won])
     if not loaded:
         return []
-    parent = container and asyncio.run(_with_catalogue(database_url, _add_container, Did(scope, container), loaded))
+    parent = container and asyncio.run(with_catalogue(database_url, _add_container, Did(scope, container), loaded))
     spread = [each for each in loaded if each.other_cells]
-    chunks = _chunks((each, piece) for each in loaded for piece in [None] * (not each.other_cells) + [*each.pieces])
+    chunks = in_chunks((each, piece) for each in loaded for piece in [None] * (not each.other_cells) + [*each.pieces])
     filled = {urls[_cell_of(*chunk[0])] for chunk in chunks}
-    jobs = min(jobs or max(1, len(os.sched_getaffinity(0)) // 2), len(chunks))
+    jobs = min(jobs or usual_jobs(), len(chunks))
     with ProcessPoolExecutor(jobs, multiprocessing.get_context("spawn")) as pool:
-        list(pool.map(partial(_write, database_url, parent), _chunks((each, None) for each in spread)))
-        list(pool.map(partial(_write, database_url, parent), chunks))
+        list(pool.map(partial(write, database_url, parent), in_chunks((each, None) for each in spread)))
+        list(pool.map(partial(write, database_url, parent), chunks))
     with ThreadPoolExecutor(max(jobs, 2 * len(filled))) as threads:
         list(threads.map(vacuum, *zip(*product([*COLUMNS, "counters", "store_files"], filled), strict=True)))
     return loaded
 
 
+def usual_jobs():
+    return max(1, len(os.sched_getaffinity(0)) // 2)
+
+
 def open_cells(database_url, scope):
     """Those to which `load` deals the datasets, in turn."""
-    return list(asyncio.run(_with_catalogue(database_url, _prepare, scope)))
+    return list(asyncio.run(with_catalogue(database_url, prepare, scope)))
 
 
-async def _with_catalogue(database_url, step, *arguments):
+async def with_catalogue(database_url, step, *arguments):
     with closing(Database(database_url)) as db:
         db.send = following.send
         await db.refresh_grid()
         return await step(db, *arguments)
 
 
-async def _prepare(db, scope):
+async def prepare(db, scope):
     """Returns the URL of each cell to fill."""
     statement = "INSERT INTO scopes SELECT $1, id FROM accounts WHERE name = 'root' ON CONFLICT DO NOTHING"
     if not await db.read(lambda tx: tx.value("SELECT true FROM scopes WHERE name = $1", scope)):
@@ -179,14 +195,15 @@ def _deal(dataset, home, cells):
         size = dataset.files
     elif dataset.lenders:
         turns, size = turns[1 : 1 + dataset.lenders], -(-dataset.files // dataset.lenders)
-    return zip(_cut(range(dataset.files), size), cycle(turns), strict=False)
+    return zip(cut(range(dataset.files), size), cycle(turns), strict=False)
 
 
-def _cut(numbers, size):
+def cut(numbers, size):
     return [numbers[start : start + size] for start in range(0, len(numbers), size or 1)]
 
 
-def _number(urls, scope, homed):
+def give_ids(urls, scope, homed):
+    """A Loaded for each pair of a Dataset and its cell."""
     cells, names, rules = list(urls), defaultdict(int), defaultdict(int)
     for dataset, home in homed:
         names[home], rules[home] = names[home] + 1, rules[home] + 1
@@ -196,8 +213,8 @@ def _number(urls, scope, homed):
         with psycopg.connect(urls[cell], target_session_attrs="primary") as connection:
             accounts = dict(connection.execute("SELECT name, id FROM accounts").fetchall())
             stores = dict(connection.execute("SELECT name, id FROM stores").fetchall())
-            names[cell] = _take_ids(connection, "dids", names[cell])
-            rules[cell] = _take_ids(connection, "rules", rules[cell])
+            names[cell] = take_ids(connection, "dids", names[cell])
+            rules[cell] = take_ids(connection, "rules", rules[cell])
 
     def draw(free, cell, count=1):
         free[cell] += count
@@ -211,9 +228,9 @@ def _number(urls, scope, homed):
     return loaded
 
 
-def _take_ids(connection, table, count):
+def take_ids(connection, table, count, column="id"):
     connection.execute(f"LOCK TABLE {table} IN SHARE ROW EXCLUSIVE MODE")  # Nobody draws an id in between.
-    sequence = f"pg_get_serial_sequence('{table}', 'id')"
+    sequence = f"pg_get_serial_sequence('{table}', '{column}')"
     last = connection.execute(f"SELECT setval({sequence}, nextval({sequence}) + %s)", [count]).fetchone()[0]
     connection.commit()
     return last - count
@@ -233,12 +250,12 @@ def _cell_of(loaded, piece):
     return home_of(piece.first_id if piece else loaded.id)
 
 
-def _chunks(wanted):
+def in_chunks(wanted):
     """Lists of one cell's datasets, each with a piece, or with None for its own rows. The cells take turns."""
     chunks, sizes = defaultdict(list), defaultdict(lambda: CHUNK)
     for each, whole in wanted:
         cell = _cell_of(each, whole)
-        for piece in [Piece(some, whole.id_of(some.start)) for some in _cut(whole.numbers, CHUNK)] if whole else [None]:
+        for piece in [Piece(some, whole.id_of(some.start)) for some in cut(whole.numbers, CHUNK)] if whole else [None]:
             if sizes[cell] >= CHUNK:
                 chunks[cell].append([])
                 sizes[cell] = 0
@@ -247,7 +264,7 @@ def _chunks(wanted):
     return [chunk for turn in zip_longest(*chunks.values()) for chunk in turn if chunk]
 
 
-class _Rows:
+class Rows:
     """One transaction's rows, as the text that COPY reads, and what they add to the counters."""
 
     def __init__(self):
@@ -292,13 +309,12 @@ class _Rows:
         ]
         if dataset.attached:
             self._add_for_each("contents", ids, [(loaded.id,)])
-        packed = (
-            packing.pack_replicas(Replica(id_, id_, ReplicaState.AVAILABLE, time, time) for id_ in loaded.store_ids),
-            packing.pack_locks(frozenset(Lock(loaded.rule, id_, owner) for id_ in loaded.store_ids if dataset.ruled)),
-            packing.pack_ids(frozenset([loaded.id] if dataset.attached else [])),
-        )
-        self._add_for_each("file_states", ids, [(False, *(rf"\\x{value.hex()}" for value in packed))])
-        first, end = piece.first_id, piece.first_id + len(numbers)
+        self._add_for_each("file_states", ids, [(False, *(rf"\\x{value.hex()}" for value in loaded.state(time)))])
+        self.count_files(loaded, piece, sum(size for size, _ in facts))
+
+    def count_files(self, loaded, piece, total):
+        dataset, owner = loaded.dataset, loaded.owner
+        first, end = piece.first_id, piece.first_id + len(piece.numbers)
         for store, start in product(loaded.store_ids, range(first - first % BLOCK, end, BLOCK)):
             after = start + BLOCK
             self.bits[store, start // BLOCK] |= (1 << after - max(first, start)) - (1 << after - min(end, after))
@@ -308,49 +324,52 @@ class _Rows:
             locked = [(Counter.RULE, loaded.rule, LockStatus.OK), (Counter.USAGE, owner, store)]
             keys += locked if dataset.ruled else [(Counter.HELD, owner, store)]
             keys.append((Counter.CHARGED, owner, int(not dataset.ruled)))
-        total = sum(size for size, _ in facts)
         for key in (key for key in keys if dataset.attached or key[0] not in (Counter.CONTENT, Counter.PRESENT)):
-            self.counts[key][0] += len(ids)
+            self.counts[key][0] += end - first
             self.counts[key][1] += total
 
     def _add_for_each(self, table, ids, rows):
         endings = ["\t" + _tabbed(row) for row in rows]
         self.text[table] += [id_ + ending for id_ in ids for ending in endings]
 
+    async def copy(self, tx):
+        made = {"dids": self.datasets + self.files, "stated_rules": self.rule_ids}
+        for table, lines in self.text.items():
+            if tx.grid.cells and (won := made.get(table)):
+                await claims.permit(tx, won)
+            await _copy(tx.connection, table, lines, COLUMNS[table].split())
+
     async def write(self, db, cell):
         if db.grid.cells and self.files:
-            await _claim(db, self.files, cell)
-        made = {"dids": self.datasets + self.files, "stated_rules": self.rule_ids}
-        async with _connected(db, cell) as connection, connection.transaction():
-            for table, lines in self.text.items():
-                if db.grid.cells and (won := made.get(table)):
-                    await claims.permit(transaction.Tx(connection, db.grid, db.name), won)
-                await _copy(connection, table, lines, COLUMNS[table].split())
+            await claim(db, self.files, cell)
+        async with connected(db, cell) as connection, connection.transaction():
+            await self.copy(transaction.Tx(connection, db.grid, db.name))
             if counts := [(*key, *total) for key, total in self.counts.items()]:
                 await connection.execute(transaction.SQL.add_counts, *zip(*counts, strict=True))
             if blocks := [(*key, f"{bits:0{BLOCK}b}") for key, bits in self.bits.items()]:
                 await connection.execute(transaction.SQL.lock, transaction.Gate.STORE_FILES, [0])
                 await connection.execute(ADD_BITS, *zip(*blocks, strict=True))
         for there, ids in self.parts.items():
-            for some in _cut(ids, SPREAD_AT_ONCE):
+            for some in cut(ids, SPREAD_AT_ONCE):
                 await db.cell(cell).run(partial(spreading.spread, ids=some, cell=there))
 
 
-async def _claim(db, names, cell):
+async def claim(db, names, cell):
     """Copies the entries straight into the directory, unless one is there already or cell 0 may have the name."""
     directories, shares = await db.insist(partial(db.directory.cells, claiming=True)), defaultdict(list)
     for key in dict.fromkeys(map(key_of, names if directories != [0] else ())):
-        shares[holder_of(key, directories)].append(f"{key}\t{cell}\n")
+        shares[holder_of(key, directories)].append(key)
 
-    async def entered(directory, lines):
+    async def entered(directory, keys):
         try:
-            async with _connected(db, directory) as connection:
-                if await connection.fetchval("SELECT EXISTS (SELECT FROM directory_runs)"):  # These raise no error.
-                    return False
-                await _copy(connection, "directory", lines, ["key", "cell"])
+            async with connected(db, directory) as connection:
+                await _copy(connection, "directory", [f"{key}\t{cell}\n" for key in sorted(keys)], ["key", "cell"])
+                # One that a packed claim has beaten is dropped, with no error.
+                return await connection.fetchval("SELECT count(*) FROM directory WHERE key = ANY($1)", keys) == len(
+                    keys
+                )
         except asyncpg.UniqueViolationError:
             return False
-        return True
 
     if shares and all(await asyncio.gather(*map(entered, shares, shares.values()))):
         return
@@ -359,7 +378,7 @@ async def _claim(db, names, cell):
 
 
 @asynccontextmanager
-async def _connected(db, cell):
+async def connected(db, cell):
     connection = await asyncpg.connect(db.cell(cell).url, target_session_attrs="primary")
     try:
         yield connection
@@ -375,20 +394,20 @@ def _tabbed(fields):
     return "\t".join(map(str, fields)) + "\n"
 
 
-def _write(database_url, parent, chunk):
-    rows = _Rows()
+def write(database_url, parent, chunk, rows=None):
+    rows = rows or Rows()
     for loaded, piece in chunk:
         born = f"{datetime.now(UTC) - timedelta(days=30 + loaded.id % 701):%Y-%m-%d}"
         if piece:
             rows.add_files(loaded, born, piece)
         else:
             rows.add_dataset(loaded, born, parent)
-    runner, db = _writer(database_url)
+    runner, db = writer(database_url)
     runner.run(rows.write(db, _cell_of(*chunk[0])))
 
 
 @cache
-def _writer(database_url):
+def writer(database_url):
     """One for each process of the pool. Dozens of cells would keep cell 0 busy with new connections alone."""
     runner, db = asyncio.Runner(), Database(database_url)
     db.send = following.send

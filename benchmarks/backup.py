@@ -6,12 +6,16 @@ import tempfile
 import time
 from contextlib import suppress
 from datetime import UTC, datetime
+from itertools import product
 from pathlib import Path
 
 import click
 import psutil
 
-from benchmarks.background import Dataset, load
+from benchmarks.at_rest import claims
+from benchmarks.at_rest import files as at_rest
+from benchmarks.background import Dataset, load, open_cells
+from benchmarks.mix.scenario import PRODUCTION, Archive
 from kestrel.launcher.archive.folder import series_in
 from kestrel.launcher.planning.plan import Plan
 from kestrel.launcher.processes import roster
@@ -64,6 +68,7 @@ def restore(files, later, ha):
                 f"{(span.base.at - row['since']).total_seconds():.1f} s, and {format_size(_size(series.bases))}."
             )
             with Ledger(old) as ledger:
+                time.sleep(10)  # Longer than the backup lags, or a small run loses the ledger's table too.
                 fill(old, "later", later)
                 everything = psutil.Process(roster.Roster.load(old.directory).supervisor.pid)
                 for process in [everything, *everything.children(recursive=True)]:
@@ -83,12 +88,20 @@ def restore(files, later, ha):
 @click.option("--files", type=click.IntRange(1000), default=2_000_000)
 @click.option("--each", type=click.IntRange(1), default=100, help="Files in a dataset. Each is closed, and has a rule.")
 @click.option("--cells", type=click.IntRange(1), default=1)
-def replace(files, each, cells):
+@click.option("--packed", is_flag=True, help="The files are at rest, with names of real length.")
+def replace(files, each, cells, packed):
     """Restores a dump under the cluster that it is of, which has since gone on. So the losses must be listed."""
     settings = {"standin.synthetic": "true", "catalogue.memory": "4GB", "scrub.every": "never", "audit.every": "never"}
     with tempfile.TemporaryDirectory() as name, Cluster(Path(name, "c"), settings, grid=GRID, cells=cells) as cluster:
-        datasets = [Dataset(f"old.{number:08d}", each, ("A", "B"), open=False) for number in range(files // each)]
-        load(cluster.database_url, "background", datasets, jobs=4)
+        archive = Archive("old.%08d" + PRODUCTION * packed, files // each, [Dataset("", each, ("A", "B"), open=False)])
+        datasets, url = list(archive), cluster.database_url
+        if packed:
+            for cell, loader in product(cluster.cell_numbers, (claims, at_rest)):
+                loader.load(url, "background", archive, cell, open_cells(url, "background"), 4)
+        else:
+            load(url, "background", datasets, jobs=4)
+        # A restore takes all that is younger than the last name for new. The loader's dates follow no order.
+        cluster.client.post("/dids/background/latest", {"type": "DATASET"})
         cluster.cli("backup", folder := Path(name, "dump"), timeout=36000)
         changed = datasets[:: max(1, len(datasets) // 20)]
         for one in changed:

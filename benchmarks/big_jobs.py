@@ -19,12 +19,16 @@ import click
 from benchmarks import background
 from benchmarks.background import Dataset
 from benchmarks.breadth import GRID, SETTINGS, Bench
+from kestrel.client.importing.run import NOT_IMPORTED
+from kestrel.model.expressions import SWITCHES
 from kestrel.model.names import replica_path
 from kestrel.standin import synthetic
 from tests.support.cluster import Cluster
+from tests.support.stored import name_first
 
 FILES_A_RULE = 23
 BUSY = "SELECT FROM pending UNION ALL SELECT FROM tasks WHERE job = 'copy' LIMIT 1"
+PROTOCOL = {"scheme": "https", "hostname": "127.0.0.1", "port": 1, "prefix": "/", "domains": {"wan": {"read": 0}}}
 
 
 def _path(name):
@@ -96,13 +100,15 @@ class _MadeUpRucio(BaseHTTPRequestHandler):
         match self.path.strip("/").split("/"):
             case ["rses"]:
                 return [{"rse": "A"}]
+            case ["rses", "?expression=B"]:
+                return [{"rse": "B"}]
             case ["rses", "A"]:
-                return [{"protocols": [{"prefix": "/"}]}]
+                return [{"rse_type": "DISK", "protocols": [PROTOCOL]} | dict.fromkeys(SWITCHES, True)]
             case ["scopes", *_]:
                 return [[{"scope": "demo", "account": "root"}]]
             case ["accounts", "root"]:
                 return [{"account_type": "SERVICE", "email": None, "status": "ACTIVE"}]
-            case ["accounts"] | [*_, "identities"]:
+            case ["accounts"] | ["subscriptions", *_] | [*_, "identities"]:
                 return []
             case [*_, "search?type=file"]:
                 return [one.file(n) for one in datasets.values() for n in range(one.files)]
@@ -114,7 +120,7 @@ class _MadeUpRucio(BaseHTTPRequestHandler):
                 return map(self._record, asked)
             case ["rules"]:
                 return [self._record(name) | {"id": uuid4().hex} for name in datasets]
-        return [{}]
+        return [] if self.path in {path for path, _ in NOT_IMPORTED.values()} else [{}]
 
     @staticmethod
     def _record(name):
@@ -125,6 +131,7 @@ class _MadeUpRucio(BaseHTTPRequestHandler):
             "scope": "demo", "name": name, "account": "root", "bytes": size, "adler32": f"{adler32:08x}",
             "did_type": "DATASET", "monotonic": False, "is_open": False, "rses": {"A": [f"/{_path(name)}"]},
             "state": "REPLICATING", "copies": 1, "rse_expression": "B", "grouping": "DATASET", "locked": False,
+            "states": {"A": "AVAILABLE"},
         }  # fmt: skip
 
     def log_message(self, *_):
@@ -137,8 +144,7 @@ def import_rucio(bench, count):
     threading.Thread(target=server.serve_forever, daemon=True).start()
     config = bench.folder / "rucio.cfg"
     config.write_text(f"[client]\nrucio_host = http://127.0.0.1:{server.server_port}\nusername = u\npassword = p")
-    options = "--config", config, "--progress-file", bench.folder / "progress"
-    return count * FILES_A_RULE, lambda: bench.ours("import", "rucio", *options)
+    return count * FILES_A_RULE, lambda: bench.ours("import", "rucio", "--config", config)
 
 
 def run(what, size, interface, prepare):
@@ -152,7 +158,7 @@ def run(what, size, interface, prepare):
         seconds = time.monotonic() - started
         print(f"  all OK after {seconds:.1f} s, {files / seconds:,.0f} copies a second, load {os.getloadavg()[0]:.0f}")
         assert {rule["state"] for rule in cluster.client.get("/rules")} == {"OK"}
-        assert len({path.name.rpartition(".")[0] for path in cluster.store_files("B")}) == files
+        assert len({name_first(path).rpartition(".")[0] for path in cluster.store_files("B")}) == files
         cluster.check()
 
 

@@ -5,6 +5,7 @@
 Every daemon runs, so copies are being made while the locks are. Each rule's locks and quota are checked.
 """
 
+import asyncio
 import os
 import statistics
 import tempfile
@@ -12,13 +13,18 @@ import threading
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import closing, suppress
+from datetime import timedelta
+from functools import partial
 
 import click
 import psutil
 
 from benchmarks import background
 from benchmarks.background import Dataset
+from kestrel.catalogue.copies import packer
+from kestrel.catalogue.copies.files import MOST_HELD
+from kestrel.catalogue.db.database import Database
 from tests.support.cluster import Cluster
 
 SOURCE = "GENEVA_DISK"
@@ -85,12 +91,25 @@ def measure(cluster, did, files, **options):
 
 
 def pack_all(cluster):
-    """And no more afterwards, so that a rule meets only packed files, and is timed without the packer."""
-    cluster.client.post("/v1/apply", {"grid": '[settings]\n"files.pack_after" = "0s"'})
-    _, seconds = timed(lambda: cluster.wait_until(lambda: not cluster.sql(LOOSE), 3600, every=1))
-    cluster.client.post("/v1/apply", {"grid": '[settings]\n"files.pack_after" = "never"'})
+    """With the packer's batches, but without its pauses."""
+
+    async def work():
+        with closing(Database(cluster.database_url)) as db:
+            after = -1
+            while after is not None:
+                after, idle = await db.read(partial(packer.idle_after, after=after, rest=timedelta()))
+                for start in range(0, len(idle), MOST_HELD):
+                    await db.run(partial(packer.pack, ids=idle[start : start + MOST_HELD], rest=timedelta()))
+
+    _, seconds = timed(lambda: asyncio.run(work()))
     cluster.sql("VACUUM ANALYZE")
     print(f"packed in {seconds:.0f} s", flush=True)
+
+
+def pack_again(cluster):
+    cluster.client.post("/v1/apply", {"grid": '[settings]\n"files.pack_after" = "0s"'})
+    _, seconds = timed(lambda: cluster.wait_until(lambda: not cluster.sql(LOOSE), 3600, every=1))
+    print(f"the expirer packed all again in {seconds:.0f} s", flush=True)
 
 
 def time_reads(cluster, files):
@@ -141,10 +160,12 @@ def time_packing(cluster, files):
 @click.option("--cores", default=8)
 @click.option("--alone", is_flag=True, help="Also time a rule with grouping NONE.")
 @click.option("--packed", is_flag=True, help="Pack all files first.")
+@click.option("--again", is_flag=True, help="At the end, wait for the expirer to pack all files.")
 @click.option("--set", "settings", multiple=True, help="KEY=VALUE, as for `kestrel up`.")
-def main(files, datasets, cores, alone, packed, settings):
+def main(files, datasets, cores, alone, packed, again, settings):
     os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[-cores:])
     defaults = {"standin.synthetic": "true", "catalogue.memory": "8GB", "processes.evaluator": max(1, cores * 3 // 4)}
+    defaults["files.pack_after"] = "never"
     with (
         tempfile.TemporaryDirectory() as folder,
         Cluster(folder, defaults | dict(pair.split("=") for pair in settings)) as cluster,
@@ -168,6 +189,8 @@ def main(files, datasets, cores, alone, packed, settings):
             measure(cluster, "demo:big", files, grouping="NONE")
             time_packing(cluster, files)
         stop.set()
+        if again:
+            pack_again(cluster)
         print("peak memory:", ", ".join(f"{role} {size / 1e6:.0f} MB" for role, size in sorted(peaks.items())))
 
 

@@ -23,6 +23,7 @@ from benchmarks.big_rules import cpu_seconds, processes_of
 from kestrel.standin import synthetic
 from tests.support.cluster import Cluster
 from tests.support.rucio import Rucio
+from tests.support.stored import name_first
 
 GRID = """[stores.A]\n[stores.B]\n[stores.C]\n[stores.OLD]\n[accounts.mei]\n[accounts.raj]
 [accounts.root]\nscopes = ["demo"]\nquotas = { "*" = "1PB" }"""
@@ -210,7 +211,7 @@ def erase(bench, dataset, interface):
 def drain(bench, dataset):
     if bench.wants("Drain"):
         bench.time("Drain", dataset.files, "ours", lambda: bench.ours("store", "drain", "OLD", "--to", "B", "--wait"))
-        found = {path.name.rpartition(".")[0]: path.read_bytes() for path in bench.cluster.store_files("B")}
+        found = {name_first(path).rpartition(".")[0]: path.read_bytes() for path in bench.cluster.store_files("B")}
         assert found == {name: synthetic.content(name) for name in map(dataset.file, range(dataset.files))}
 
 

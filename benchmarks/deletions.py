@@ -8,6 +8,7 @@ import random
 import time
 from collections import Counter
 from contextlib import suppress
+from datetime import timedelta
 from pathlib import Path
 
 import click
@@ -30,7 +31,8 @@ def prepare(cluster, stores, count, others):
         chosen = {}
         while len(chosen) <= others:
             chosen[urn.draw(chance)] = None
-        datasets.append(background.Dataset(f"data.{number:08d}.physics_Main.deriv.DAOD_PHYS", DATASET, tuple(chosen)))
+        name = f"data.{number:08d}.physics_Main.deriv.DAOD_PHYS"
+        datasets.append(background.Dataset(name, DATASET, tuple(chosen), apart=timedelta(seconds=1)))
     cluster.client.post("/v1/apply", {"grid": '[accounts.owner]\nquotas = { "*" = "10TB" }'})
     background.load(cluster.database_url, SCOPE, datasets, jobs=2)
     ending = [row["uuid"].hex for row in cluster.sql("SELECT uuid FROM rules ORDER BY id")]
@@ -69,8 +71,8 @@ def end_rules(cluster, rules, rate):
 
 
 @click.command(help=__doc__, context_settings={"show_default": True})
-@click.option("--rate", default=1500, help="Deletions a second, for one reaper.")
-@click.option("--duration", default=8, help="Measured seconds.")
+@click.option("--rate", type=click.IntRange(DATASET), default=1500, help="Deletions a second, for one reaper.")
+@click.option("--duration", type=click.IntRange(1), default=8, help="Measured seconds.")
 @click.option("--others", default=1, help="Copies of each file that stay.")
 @click.option("--large", is_flag=True, help="Every file is over verify.read_directly.")
 @click.option("--set", "settings", multiple=True, metavar="KEY=VALUE", help="For `kestrel up`.")

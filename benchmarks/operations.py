@@ -10,6 +10,7 @@ from benchmarks import background
 from benchmarks.background import Dataset
 from kestrel.standin import synthetic
 from tests.support.cluster import Cluster
+from tests.support.stored import name_first
 
 GRID = '[stores.OLD]\n[stores.NEW]\n[stores.OTHER]\n[accounts.root]\nquotas = { "*" = "1PB" }\n[accounts.mei]'
 EVENTS = """INSERT INTO event_batches (dids, codes, words)
@@ -40,7 +41,7 @@ def timed(what, count):
 def drain(cluster, held):
     with timed("Last copies drained", held.files):
         cluster.cli("store", "drain", "OLD", "--to", "NEW", "--wait", timeout=None)
-    found = {path.name.rpartition(".")[0]: path.read_bytes() for path in cluster.store_files("NEW")}
+    found = {name_first(path).rpartition(".")[0]: path.read_bytes() for path in cluster.store_files("NEW")}
     assert found == {name: synthetic.content(name) for name in map(held.file, range(held.files))}
     with timed("History of those files", held.files):
         events = list(cluster.client.stream("GET", "/v1/history/bench/held"))
@@ -65,7 +66,7 @@ def feed(cluster, count, files):
 @click.command(help=__doc__)
 @click.option("--drained", default=20_000, help="Last copies at the store that is drained.")
 @click.option("--others", default=200_000, help="Files elsewhere, whose owner is then retired.")
-@click.option("--events", default=1_000_000)
+@click.option("--events", type=click.IntRange(10_000), default=1_000_000, help="In whole ten thousands.")
 def main(drained, others, events):
     held = Dataset("held", drained, ("OLD",), ruled=False)
     elsewhere = [Dataset(f"set{n}", 200, ("OTHER",), "mei") for n in range(others // 200)]
@@ -77,7 +78,7 @@ def main(drained, others, events):
             given = cluster.json("account", "retire", "mei", "--heir", "root", timeout=None)
         assert (given["rules"], given["files"]) == (len(elsewhere), others)
         cluster.check()
-        feed(cluster, events, others)
+        feed(cluster, events - events % 10_000, others)
         cluster.sql(WIDE_GRID)
         with timed("Scrapes of 1,000 stores", 1):
             text = cluster.client.get("/metrics")

@@ -26,10 +26,11 @@ from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.db.migrate import migrate
 from kestrel.catalogue.grid import store_removal, stores
 from kestrel.catalogue.lifecycle import lost_files
-from kestrel.catalogue.names import listings, search
+from kestrel.catalogue.names import listings, search, sizes
 from kestrel.catalogue.policy import drift, rule_search
 from kestrel.catalogue.policy.rule_search import Among, Wanted
 from kestrel.catalogue.views import overview
+from kestrel.model.files import DidKind
 from kestrel.model.metadata import Condition
 from tests.support.database import fresh_database, running_server
 
@@ -131,6 +132,9 @@ JOBS = {  # Each with how much it must find.
     "Search for a GUID": (partial(find, "file", "guid", GUID.hex), 1),
     "Search for datasets by `*text*`": (partial(find, "collection", "name", "*muon*"), RARE),
     "Search for datasets by date": (partial(find, "dataset", "created_at", "2099-01-01", relation=">="), RARE),
+    "Search for datasets by length": (partial(find, "dataset", "length", "2", relation="<"), RARE),
+    "Search for collections by bytes": (partial(find, "collection", "bytes", "1e9", relation=">"), 0),
+    "List rules by their DIDs' type": (partial(list_rules, kind=DidKind.CONTAINER), 0),
     "Set an attribute that no rule names": (label_store, 0),
     "List rules by scope": (partial(list_rules, scope="rar*"), RARE),
     "List rules by expression": (partial(list_rules, expression="SMALL"), RARE),
@@ -160,6 +164,8 @@ def grow(url, numbers, jobs):
     first = background.load(url, "old", datasets, jobs=jobs)[0].id
     if rare:
         background.load(url, "rare", [background.Dataset(f"other{n}", 1, ("A",)) for n in rare], jobs=1)
+        background.load(url, "old", [background.Dataset(f"small{n}", 1, ("A",)) for n in rare], jobs=1)
+    asyncio.run(background.with_catalogue(url, _fold_sizes))
     with psycopg.connect(url, autocommit=True) as connection:
         connection.execute("""UPDATE dids SET created_at = '2100-01-01' WHERE kind = 'dataset' AND owner = 2;
             UPDATE rules SET activity = 'Export', announced = 'REPLICATING' WHERE account = 2;
@@ -169,6 +175,11 @@ def grow(url, numbers, jobs):
         )
         connection.execute(guids, [first + 1 if rare else 0, GUID, first])
         connection.execute("VACUUM ANALYZE")
+
+
+async def _fold_sizes(db):
+    while await db.run(sizes.fold):
+        pass
 
 
 async def measure(url):

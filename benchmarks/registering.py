@@ -1,8 +1,9 @@
 """Registers and attaches files as PanDA does: in calls of 100, each file with a GUID and two keys, and all twice.
 
-    python -m benchmarks.registering [--files 8000]
+    python -m benchmarks.registering [--files 8000] [--api 6 --store 3]
 
 The files are at the store beforehand, either under their own names or where `lfns2pfns` told a pilot to write.
+By default the API and the store have one process each. The comparison with Rucio has the numbers above.
 """
 
 import argparse
@@ -17,7 +18,7 @@ from uuid import uuid4
 from benchmarks.peer.harness import file_name, report, require, together
 from tests.support.cluster import Cluster
 
-GRID = '[stores.A]\n[accounts.root]\nscopes = ["demo"]\nquotas = { "*" = "1TB" }\n'
+GRID = '[stores.A]\nstandin = { processes = %d }\n[accounts.root]\nscopes = ["demo"]\nquotas = { "*" = "1TB" }\n'
 A_CALL = 100
 
 
@@ -27,7 +28,7 @@ def written(cluster, root, name, *, by_pilot):
         [url] = cluster.client.get("/rses/A/lfns2pfns", lfn=f"demo:{name}", operation="write").values()
         cluster.client.get("/credentials/signurl", rse="A", url=url, op="write")
         path = url.removeprefix(root)
-    (file := cluster.store_root("A") / path).parent.mkdir(parents=True, exist_ok=True)
+    (file := cluster.directory.store_root("A") / path).parent.mkdir(parents=True, exist_ok=True)
     file.write_bytes(data := os.urandom(100))
     meta = {"guid": str(uuid4()), "events": 100, "panda_id": secrets.randbits(32)}
     return {"scope": "demo", "name": name, "bytes": len(data), "adler32": f"{zlib.adler32(data):08x}", "meta": meta}
@@ -61,8 +62,11 @@ def measure(cluster, count, clients, *, by_pilot):
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--files", type=int, default=8000)
-    count = parser.parse_args().files
-    with tempfile.TemporaryDirectory() as folder, Cluster(Path(folder), grid=GRID) as cluster:
+    parser.add_argument("--api", type=int, default=1, help="processes")
+    parser.add_argument("--store", type=int, default=1, help="processes")
+    options = parser.parse_args()
+    count, settings = options.files, {"processes.api": options.api}
+    with tempfile.TemporaryDirectory() as folder, Cluster(Path(folder), settings, grid=GRID % options.store) as cluster:
         for by_pilot in False, True:
             for clients in 1, 8:
                 measure(cluster, count // 4 if by_pilot else count, clients, by_pilot=by_pilot)

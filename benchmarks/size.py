@@ -11,6 +11,7 @@ History is shown, and not counted, since it is trimmed after `history.keep`.
 import hashlib
 import random
 import tempfile
+import time
 import zlib
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
@@ -33,6 +34,7 @@ SIZES = """SELECT relname, pg_total_relation_size(oid) AS bytes FROM pg_class
 A_REST = timedelta(days=10)  # By the catalogue's own clock.
 BUSY = """SELECT FROM tasks UNION ALL SELECT FROM pending UNION ALL SELECT FROM loose_paths
     UNION ALL SELECT FROM store_changes UNION ALL SELECT FROM fills LIMIT 1"""
+LOOSE = " UNION ALL ".join(f"SELECT count(*) FROM {table}" for table in ("file_states", "loose_clues", "directory"))
 
 
 class Dataset:
@@ -64,6 +66,14 @@ class Dataset:
         return keys | shared | {"datatype": "DAOD_PHYS", "campaign": "MC23c"}
 
 
+def register(client, store, files):
+    """Returns whether all are registered. A stand-in on a busy disk may not answer in time."""
+    answers = client.post("/v1/registrations", {"store": store, "files": files, "imported": True})
+    errors = [one["error"] for one in answers if one["error"]]
+    assert all(error["ExceptionClass"] == "ServiceUnavailable" for error in errors), errors
+    return not errors
+
+
 def take_over(cluster, dataset):
     """With the calls of `kestrel import rucio`."""
     client, files, described = cluster.client, [], []
@@ -78,8 +88,7 @@ def take_over(cluster, dataset):
         made = f"2024-01-01T{number % 24:02d}:{dataset.luck.randrange(60):02d}:{dataset.luck.randrange(60):02d}Z"
         described.append({"did": did, "metadata": dataset.keys(), "created_at": made})
     for store in STORES:
-        answers = client.post("/v1/registrations", {"store": store, "files": files, "imported": True})
-        assert not any(one["error"] for one in answers), answers
+        cluster.wait_until(partial(register, client, store, files), timeout=600, every=1, what="registering")
     assert not client.post("/v1/import/descriptions", {"dids": described})
     return client.add_rule(dataset.did, where="|".join(STORES), copies=2)
 
@@ -94,16 +103,22 @@ def upload(cluster, dataset):
 
 
 def pack(cluster):
-    """Whatever is loose, if the cluster packs at all."""
-    if cluster.sql("SELECT FROM settings WHERE key = 'files.pack_after'"):
-        cluster.wait_until(lambda: not cluster.sql("SELECT FROM file_states LIMIT 1"), timeout=3600, every=1)
+    """Daemons go through the loose files as they start, which spares the wait for their next pass."""
+    while cluster.sql("SELECT FROM file_states LIMIT 1"):  # What the scrubber has checked meanwhile must rest again.
+        cluster.advance(timedelta(hours=1))
+        for role in {one["role"] for one in cluster.processes()} & {"expirer", "steward"}:
+            cluster.kill(role)
+        seen = None
+        while seen != (seen := cluster.sql(LOOSE)):
+            time.sleep(15)
 
 
-def at_rest(cluster):
+def at_rest(cluster, packs):
     """Bytes by table, in all cells."""
     cluster.advance(A_REST)
     cluster.wait_until(lambda: not cluster.sql(BUSY), timeout=3600, every=1)
-    pack(cluster)
+    if packs:
+        pack(cluster)
     sizes = Counter()
     for cell in cluster.cell_numbers:
         for row in cluster.sql(SIZES, cell=cell):
@@ -113,14 +128,14 @@ def at_rest(cluster):
     return sizes
 
 
-def bytes_a_file(cluster, add, datasets):
-    before, files = at_rest(cluster), len(datasets) * A_DATASET
+def bytes_a_file(cluster, add, datasets, packs):
+    before, files = at_rest(cluster, packs), len(datasets) * A_DATASET
     with ThreadPoolExecutor(4) as pool:
         rules = list(pool.map(partial(add, cluster), datasets))
     for rule in rules:
         progress = cluster.client.wait(rule.id, timeout=3600)
         assert (progress.state, progress.ok) == ("OK", 2 * A_DATASET), progress
-    gains = at_rest(cluster)
+    gains = at_rest(cluster, packs)
     gains.subtract(before)
     for table, size in gains.most_common():
         if size >= files:
@@ -132,17 +147,17 @@ def bytes_a_file(cluster, add, datasets):
 @click.option("--files", default=100_000, type=click.IntRange(A_DATASET), help="Of each kind.")
 @click.option("--cells", default=1, type=click.IntRange(1))
 @click.option("--seed", default=0)
-@click.option("--packed", is_flag=True, help="With `files.pack_after`.")
-def main(files, cells, seed, packed):
-    settings = SETTINGS | ({"files.pack_after": "10s"} if packed else {})
+@click.option("--loose", is_flag=True, help="With `files.pack_after=never`.")
+def main(files, cells, seed, loose):
+    settings = SETTINGS | ({"files.pack_after": "never"} if loose else {})
     count = files // A_DATASET
     datasets = [Dataset(number, seed) for number in range(2 * count)]
     with tempfile.TemporaryDirectory() as folder, Cluster(Path(folder, "cluster"), settings, cells=cells) as cluster:
         cluster.client.call("POST", "/v1/apply", {"grid": GRID})
         print("Uploaded, in bytes a file:")
-        uploaded = bytes_a_file(cluster, upload, datasets[:count])
+        uploaded = bytes_a_file(cluster, upload, datasets[:count], not loose)
         print("Imported:")
-        imported = bytes_a_file(cluster, take_over, datasets[count:])
+        imported = bytes_a_file(cluster, take_over, datasets[count:], not loose)
         cluster.check()
     print(f"{imported:.0f} bytes imported, {uploaded:.0f} bytes uploaded")
 

@@ -87,7 +87,7 @@ def known_issues_page() -> str:
     general = (
         "These bugs are open. Each has a test that is expected to fail. The quick ones run with the other tests, and "
         "`make known` runs the rest. Some of those depend on timing, and do not show in every run. "
-        "What no design can mend is under [what is assumed](promises.md#what-is-assumed)."
+        "What no design can mend is [with the promises](promises.md#what-no-design-can-mend)."
     )
     rows: dict[str, list[str]] = {kind: [] for kind in KINDS}
     for name, page in bug_pages().items():

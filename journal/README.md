@@ -25,8 +25,12 @@ with its present status. The rest is as of its time, and [docs/](../docs/archite
 - [No call fails for one failure](no-call-fails.md)
 - [Look-ups in a failover](look-ups-in-a-failover.md)
 - [Upgrades without a stop](upgrades.md)
+- [A new database password, and a new PostgreSQL](routine-care.md)
+- [Incremental bases, from the third node](incremental-bases.md)
 - [Noticing that a site's own server has gone back](own-server.md)
 - [Answers from a complete reading](whole-answers.md)
+- [Counting a read before it is answered](counting-reads.md)
+- [Finders: who reads the cells for a look-up](finders.md)
 - [Waits across cells](waits-across-cells.md)
 - [Several orders on one DID](several-orders.md)
 - [Who pays for the copies that a waiting rule keeps](paying-for-waits.md)
@@ -72,6 +76,7 @@ with its present status. The rest is as of its time, and [docs/](../docs/archite
 - [Keeping a bad replica until it is replaced](bad-replicas.md)
 - [Reading the last other copy before a good one goes](rotten-witness.md)
 - [An adaptive limit for readings](reading-limit.md)
+- [When a store's disks are full before its slots](busy-disks.md)
 - [Readers at sites](readers.md)
 - [Deleting imported and dark files](imported-deletions.md)
 - [Sealing an upload by a move, behind one driver interface](sealing.md)
@@ -93,6 +98,7 @@ with its present status. The rest is as of its time, and [docs/](../docs/archite
 ## Transfers
 
 - [Scheduling transfers](scheduling.md)
+- [The mover's thresholds](mover-tuning.md)
 - [One crossing, one recall, and ways round](links.md)
 - [Rebalancing, weights and pauses](rebalancing.md)
 - [What a copy costs the mover](mover-cost.md)
@@ -102,6 +108,8 @@ with its present status. The rest is as of its time, and [docs/](../docs/archite
 - [Copies and uploads into an XRootD cluster](xrootd-clusters.md)
 - [Free space from the store's own report](space-reports.md)
 - [A folder for each dataset at a tape store](tape-folders.md)
+- [Recalls finish whole datasets](whole-recalls.md)
+- [Carousels, and the recall that counts as a reading](carousels.md)
 - [Abandoned uploads at a throttled stand-in](abandoned-uploads.md)
 
 ## The API
@@ -115,6 +123,7 @@ with its present status. The rest is as of its time, and [docs/](../docs/archite
 - [An upload is saved in seconds, on one record](upload-attempts.md)
 - [Only a sync or a settled reading saves a file](saved-uploads.md)
 - [Stock XRootD syncs an upload](synced-uploads.md)
+- [Uploads in time at every kind of store](guards-while-sealing.md)
 - [A claim by name is judged by the paths that its account was given](claims-by-name.md)
 - [What a client wrote is only ever a source](writes-are-sources.md)
 - [A repeat waits for a job that is alive, and replaces one that is not](held-attempts.md)
@@ -135,6 +144,7 @@ with its present status. The rest is as of its time, and [docs/](../docs/archite
 
 - [One launcher for a laptop and for a thousand machines](launcher.md)
 - [Failing over in seconds without losing a write](failover.md)
+- [What Kestrel adds to Patroni](beyond-patroni.md)
 - [Replacing a silent standby in under a second](replacing-a-standby.md)
 - [Going on from one node of three](take-over.md)
 - [Where etcd's log lies](etcd-log.md)
@@ -159,14 +169,21 @@ with its present status. The rest is as of its time, and [docs/](../docs/archite
 - [A simulation of the whole system](simulation.md)
 - [The fault test of cells, on separate machines](cells-on-separate-machines.md)
 - [The promises, and a second check of them](outside-check.md)
+- [Checking the promises of 0.6](checking-0.6.md)
 - [Halving the time of CI](halving-ci.md)
 - [Did any eased test hide a fault?](eased-tests.md)
 - [The eased tests and untraced runs of 0.4](fault-testing/eased-and-untraced.md)
 - [A second reading of the tests of lists and early refusals](second-readings/lists-and-refusals.md)
 - [A second reading of the tests of take-overs and disks](second-readings/take-over-and-disks.md)
 - [A second reading of the tests of the field's software](second-readings/field.md)
+- [A second reading of the tests of carousels](second-readings/carousels.md)
 - [A second reading of the tests of synced uploads](second-readings/synced-uploads.md)
+- [A second reading of the tests of uploads and look-ups, and of the real grid's judges](second-readings/uploads-and-look-ups.md)
+- [A second reading of the tests of paths, approvals and campaigns](second-readings/paths-and-campaigns.md)
+- [A second reading of late fixes, and of the judge of witnesses](second-readings/late-fixes.md)
+- [A second reading of the last changes of 0.6, and of the rewritten manual](second-readings/last-changes-and-the-manual.md)
 - [Tests that a busy machine starved](starved-tests.md)
+- [What became of the 49 worst bugs of version 0.5?](closing-bugs.md)
 - [What became of the bugs that version 0.2 admitted or suspected?](admitted-bugs.md)
 - [What did independent tests find after version 0.4, and what is still suspected?](testing-after-0.4.md)
 - [What a reading of the safety core found](review.md)
@@ -174,7 +191,10 @@ with its present status. The rest is as of its time, and [docs/](../docs/archite
 
 ## Measuring
 
+[figures/](figures) has the manual's pages of figures from earlier versions, and [the table of benchmarks](../docs/performance/benchmarks.md) says which is of what.
+
 - [A model of a real grid](real-grid-model.md)
+- [The runs on the real grid, and what they changed](real-grid-runs.md)
 - [Measuring K without fooling ourselves](mix-benchmark.md)
 - [Stores and a load in Go](instruments-in-go.md)
 - [Following the bottleneck of the daily mix](the-mix.md)
@@ -201,13 +221,17 @@ with its present status. The rest is as of its time, and [docs/](../docs/archite
 - [Checking cells against the directory](checking-cells.md)
 - [900 million files, on separate machines](nine-hundred-million.md)
 - [Where the time goes](where-the-time-goes.md)
+- [9 billion files](nine-billion.md)
 - [Sixteen cells](sixteen-cells.md)
+- [The highest K on a cluster](highest-k.md)
 - [Earlier figures from separate machines](earlier-scale.md)
 - [Slow starts on many cells](slow-starts.md)
 - [Full batches: registrars and pooled reads](full-batches.md)
 - [Calls in lists](lists.md)
 - [Timing lists, waves and the interpreter together](timing-lists-and-waves.md)
+- [K = 170, and registrars that take turns](taking-turns.md)
 - [A thousand stores, and separate machines](thousand-stores.md)
 - [A catalogue larger than its memory](larger-than-memory.md)
 - [Files at rest are packed](packs.md)
 - [A second reading of the tests of packs](second-readings/packs.md)
+- [A second reading of the tests of bases and parts](second-readings/bases-and-parts.md)

@@ -24,6 +24,8 @@ too near that transaction's limit of 20 s. The comparison is now one statement w
 
 ## Reads
 
+This was the first design. They are now [recorded before the answer](counting-reads.md).
+
 A look-up reads the file's row, which has its datasets packed in it. So the note is one more column and one addition to a dictionary.
 
 API processes could add to the datasets' rows themselves. But 100 of them would meet on the popular rows, and write each of the others once for each read.

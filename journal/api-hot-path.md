@@ -118,7 +118,7 @@ Calling `malloc_trim` after every 100 closed connections gave 72, 73, 73, 73, 73
 
 ## The same benchmark at other loads
 
-[The manual's figures](../docs/performance/api.md) are of `f2ddf53` at a load of 27 to 32. On the idle VM an earlier commit took 103 + 55 µs a
+[The manual's figures](figures/api.md) are of `f2ddf53` at a load of 27 to 32. On the idle VM an earlier commit took 103 + 55 µs a
 look-up (API + catalogue) at 2,500 a second, and listed 446,000 files a second, or 164,000 with their replicas. Run one after the other at a load
 of 45, `abf30d4` took 281 + 87 µs a look-up, and `f2ddf53` 233 + 73 µs.
 

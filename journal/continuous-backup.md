@@ -1,7 +1,7 @@
 # Backing up to the second, and catching up from the backup
 
 **Status:** in use when `backup.to` is set. It is off by default only because it needs a folder. It has run on up to 10 million
-files, on one VM, and never on NFS. [The figures](../docs/performance/backup.md) are in the manual.
+files, on one VM, and never on NFS. [The figures](figures/backup.md) are in the manual.
 
 ## The problem
 

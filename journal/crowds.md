@@ -1,6 +1,6 @@
 # A thousand rules on one dataset
 
-**Status:** in use. The figures are in [docs/performance/rules.md](../docs/performance/rules.md#crowds).
+**Status:** in use. The figures are in [docs/performance/rules.md](figures/rules.md#crowds).
 
 ## The problem
 200 accounts kept two copies of an open dataset, and 2,000 files were attached. No lock was made in 180 s, and nobody else's

@@ -1,6 +1,6 @@
 # Earlier figures from separate machines
 
-[The manual](../docs/performance/scale.md) has the latest. Each figure here is one run, on VMs whose traffic goes through tunnels, and whose speeds differ by up to a factor of two.
+[The manual](figures/scale.md) has the latest. Each figure here is one run, on VMs whose traffic goes through tunnels, and whose speeds differ by up to a factor of two.
 
 ## The first runs with 900 million files
 

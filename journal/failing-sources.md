@@ -23,4 +23,4 @@ The failures are counted when a task is settled, which is the one place that see
 
 The breaker is the link's, not the file's. Until a trial succeeds, after 15 s at first, other files from that source to that store go round too.
 
-A tape that accepts a recall and never ends it has not failed. [Files wait for it](bugs/jammed-tape-blocks-the-way-round.md), and the status names it after `transfer.relocate_after`.
+A tape that accepts a recall and never ends it has not failed. Files wait for it until `transfer.relocate_after`. Then the status names it, and [they go round](bugs/jammed-tape-blocks-the-way-round.md).

@@ -1,6 +1,6 @@
 # Fault testing
 
-**Status:** in use. [The manual](../docs/promises.md#the-fault-test) says how to run it.
+**Status:** in use. [The manual](../docs/testing.md#the-fault-test) says how to run it.
 
 ## The problem
 The other tests were written with the code, and force the interleavings that their writers thought of. We needed a judge

@@ -1,6 +1,6 @@
 # Timing version 0.4 for five minutes
 
-**Status:** K = 115 holds, and 75 for large files. The goals of 250 and 150 are missed. [The manual](../docs/performance.md) has the method.
+**Status:** K = 115 holds, and 75 for large files. The goals of 250 and 150 are missed. [The manual](figures/one-machine.md) has the method.
 
 ## The problem
 No K of this version had been run for five minutes, and the latest short runs had all missed. That might have been a regression, or the VM's host.
@@ -54,7 +54,7 @@ Delays still count from the scheduled moment, so a call that is passed over had 
 Only the table of K = 100 above, and the earlier runs, had the old pool.
 
 ## Every other run
-Kestrel is that of `d123f184`, with `--cores 32`. K = 115 is of `6ccf51f7`, as are [the five runs of four cells against one](../docs/performance.md#four-cells-against-one), which waited at most 2 s, but 31 at K = 90. The benchmark's new options landed in `72bf42b1`.
+Kestrel is that of `d123f184`, with `--cores 32`. K = 115 is of `6ccf51f7`, as are [the five runs of four cells against one](figures/one-machine.md#four-cells-against-one), which waited at most 2 s, but 31 at K = 90. The benchmark's new options landed in `72bf42b1`.
 
 | Run | Seconds | Waited | Result | Look-ups: median, p99, ms | CPU |
 |---|---|---|---|---|---|

@@ -61,7 +61,7 @@ That cost has a ceiling, a batch of one, and API machines can be added. Larger o
 
 ## Every run
 
-Single runs of 15 s on 32-core VMs, by [the manual's command](../docs/performance/scale.md#cells), so no K counts. "Four" is `--cells 5`.
+Single runs of 15 s on 32-core VMs, by [the manual's command](figures/scale.md#cells), so no K counts. "Four" is `--cells 5`.
 "Waits" is how long the VM's cores waited for its host, summed over the whole run. We call a run starved from 30 s. "About" marks a working version near that commit. A blank was not kept.
 
 | Code | Cells, of one core each | K | API processes + registrars | Waits, s | Look-ups' p99, ms | The other conditions |

@@ -3,7 +3,7 @@
 **Status:** measured on version 0.1, and not since replicas and locks were [packed in one row](one-row.md). Shards are not built.
 
 **Question.** Does one primary still serve the mix when it can cache under a tenth of the catalogue, or are packed rows
-or shards needed? The figures are in [docs/performance/memory.md](../docs/performance/memory.md), and the runs' output
+or shards needed? The figures are in [docs/performance/memory.md](figures/memory.md), and the runs' output
 in [larger-than-memory/](larger-than-memory). The first round, with 42 million files, was made at commit 6470f99. The second,
 with 48 million, has the code of 45fbe98; the output of its two smaller sizes was lost, so they are not reported. Only its soak's output was kept.
 Both had 6 or 8 cores of a very busy machine. The third, on 24 cores of a mostly quiet one at 82d6174, is in the files named `quiet-*`.

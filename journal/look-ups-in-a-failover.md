@@ -22,7 +22,7 @@
 **Nothing that is shown is lost.** The holder may show a write that was not yet acknowledged, but only one from before the removal. No other node is named until it has the removal.
 A promoted holder hides its own commits until they are confirmed, or their sessions are ended. The watchdog removes the mark before it ends any.
 
-`tests/unit/test_marks_model.py` tries every order of these steps, with the product's own decision, and finds a breach when any one is left out. It takes the faults in three groups, and not all at once.
+`tests/unit/test_marks_model.py` tries every order of these steps, with the product's own decision, and finds a breach when any one is left out. With all faults at once it has 1.9 million states, and found [a bug in the naming](bugs/standby-steps-back-while-it-is-named.md).
 
 ## What the prototype lacked
 - **Disks that step back.** With nodes' names in the mark, a witness that forgot the removal vouched for a replaced holder. The mark names each server's start instead, and is written again when a standby reconnects.
@@ -32,7 +32,8 @@ A promoted holder hides its own commits until they are confirmed, or their sessi
 
 ## Measured
 With the primary killed at K = 100, the slowest look-up took 0.61 s, where it had taken over 4 s. At K = 20, through the proxy, it took 0.46 s. With the primary paused and no load, the first took 0.25 s and the next 0.03 s.
-The first pays for new connections to both standbys. And the load's look-ups share their connections with writes that are held, so they wait for handshakes: its 99th percentile of lateness was 0.38 s. Neither has been worked on.
+The first pays for new connections to both standbys. And the load's look-ups share their connections with writes that are held, so they wait for handshakes: its 99th percentile of lateness was 0.38 s. A busy API process now makes one look-up at the standbys every 2 s, and drops the answer, so it has its connections and plans. That has not been timed by itself.
+We had guessed that SCRAM's 4,096 rounds stall a process that reconnects. They cost 1.8 ms a connection, and were left.
 
 ## Its limits
 It covers a file's replicas, the directory of names and the checks of Kestrel's own tokens. Listings of datasets and all other reads are held, as writes are.

@@ -1,6 +1,6 @@
 # 900 million files
 
-**Status:** 900 million files were loaded and carried K = 100, but not by every condition. [The figures](../docs/performance/scale.md#900-million-files) are in the manual, and each run's output in [nine-hundred-million/](nine-hundred-million).
+**Status:** 900 million files were loaded and carried K = 100, but not by every condition. [The figures](figures/scale.md#900-million-files) are in the manual, and each run's output in [nine-hundred-million/](nine-hundred-million).
 
 ## The questions that one machine cannot answer
 A file takes about 750 bytes with its directory entry, so 900 million take 670 GB. Our machine has 60 GB free, and its 32 cores were full with [five cells at K = 36](cells-under-load.md).

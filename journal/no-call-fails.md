@@ -28,8 +28,18 @@ The first configuration failed 1,351 of 7,517 calls on a starved machine. HAProx
 So the repeating is a step of its own before the one that checks, and machines that all seem down still get their calls.
 
 At K = 100 that one failed 82 to 91% of calls, in the warm-up too. HAProxy stops keeping idle connections once a fifth of its descriptors are in use, and a busy API greets only 50 new ones a second, which we take for the cause.
-Higher ratios, a longer time to connect, one step for a lone machine and separate connections for look-ups brought it to 3%, measured only together. The rest is untraced.
-HAProxy binds a call to the connection that it opens for it, while the load's own pool takes whichever is free first. A limit on the writes' connections is the next thing to try.
+Higher ratios, a longer time to connect, one step for a lone machine and separate connections for look-ups brought it to 3%, measured only together.
+
+HAProxy's log of a starved run then showed look-ups queueing for their 500 connections, and seconds in which it logged nothing. We infer that its threads, one for each core, were spinning on each other's locks.
+It also binds a call to the connection that it opens for it, while the load's own pool takes whichever is free first. So the threads and the writes' connections were limited, and the repeats raised to ten.
+These are runs of `-k 100 --ha --kill api --kill primary --quick --duration 20` on an idle 32-core VM, old and new in turn. The changes were timed only together, and with [warm standbys](look-ups-in-a-failover.md#measured).
+
+| Threads; connections for look-ups and writes | Failed, of about 330,000 | In the warm-up | Slowest look-up | Uploads' median |
+|---|---|---|---|---|
+| 32; 500 and any number | 24,676, 6,320, 37,750 | 44,618, 13,199, 37,938 | Over 10 s | 1.6, 1.4, 1.5 s |
+| 4; 1,500 and 2,500 | 0, 3, 0 | 16,861, 10,425, 20,263 | 1.4, 3.5, 2.5 s | 4.5, 4.9, 3.7 s |
+
+The second limit was too low for 4,400 writes a second that each take over half a second. So `deploy/haproxy.cfg` has 8 threads and 8,000 connections for writes, which has not been timed.
 
 ## A frozen API machine
 The client could not tell one from a slow call for 10 s. More frequent `102 Processing` would fail on a busy server, and behind proxies. It now asks `/health` after a second of silence, and leaves only if another URL answers.

@@ -71,5 +71,5 @@ The first reaper trusted a witness written within the last day, and asked only f
 a few kilobytes a GET is one request too, so it now reads every witness up to `verify.read_directly`.
 
 ## Three million locks on a busy machine
-[The manual's run](../docs/performance/rules.md) of `benchmarks.big_rules` met the goal of 20 s on a quiet VM. Two earlier runs, on a machine
+[The manual's run](figures/rules.md) of `benchmarks.big_rules` met the goal of 20 s on a quiet VM. Two earlier runs, on a machine
 overloaded with other work, took 30.0 and 42.7 s.

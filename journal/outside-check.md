@@ -1,5 +1,7 @@
 # The promises, and a second check of them
 
+**Status:** in use. [A later check](checking-0.6.md) added lists, packing, readers, syncs, standbys and upgrades.
+
 The [fault test](fault-testing.md) grew with the code, and knows nothing of rebalancing, hops, paused rules, accounting or adding a cell.
 So a model that wrote none of Kestrel listed the promises, and wrote `tests/outside/` from the manual.
 

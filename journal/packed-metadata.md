@@ -54,6 +54,8 @@ The backfill packed 5,100 to 8,100 files a second. These are the milliseconds fo
 | `{'campaign': '*C77'}` | 900 | 22 | 21 |
 | `{'task_id': 5}` | 0 | 1 | 4 |
 
+Since then the index and the rows [have shrunk](packs.md#the-second-round), to 138 bytes and less. On a busier machine the first two searches then took 4 ms each, and their rows 4 and 7.
+
 **A wrong guess.** Blocks were first counted by the index alone. `*C77` has none, so it probed for 300 ms before it read the blocks in 30. Blocks with few values are now tested as they are counted.
 
 ## What it costs

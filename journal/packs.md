@@ -75,8 +75,78 @@ Through a real cluster, one run each on that machine:
 
 - A look at scattered packed files takes three times as long as at loose ones, since each decompresses its pack.
 - A detachment of a packed file waits for the packer's batch, and for others from the same 500 members.
-- Packs fill 80 to 88% of their pages. Each replica keeps two times to the microsecond, and lz4 cannot see that they are nearly equal. Those are the next 60 bytes.
-- An erased file stays loose. `files.pack_after` is off until the simulation and the fault test have run at length with it.
 
-## Adopted paths
-[A patch](packs/adopted-paths.patch) packs them too, from 514 to 126 bytes, and an imported file then took 1,183. It is not merged: it changes what `files.hold` reads, and has met only 23 seeds of the simulation.
+## The second round
+
+Packing was off by default, an imported file still took 1,466 bytes when packed, and an erased one stayed loose. The gains are in bytes a file, each by itself, on 20,000 uploaded and
+20,000 imported files of `benchmarks.size`.
+
+| Change | Before | After |
+|---|---|---|
+| Paths as *forms*, in a row for 64 ids. The name, Rucio's two folders and the incarnation each become one character | 513 | 25 |
+| A claim is a flag on its path. *Clues* lead to it by path, ending and content: sorted runs of short hashes, which are only hints | 448 | 45 |
+| Ballast in `file_runs` and `pack_places` | 30 | 12 |
+| Ballast in `metadata_blocks` | 67 | 46 |
+| Numbers are indexed in pieces of four characters (200,000 files) | 98 | 45 |
+| No array of heirships where there is none, which lets more rows fit | 99 | 94 |
+
+**Ballast.** PostgreSQL compresses no row of under 2 kB, whatever `toast_tuple_target` says. So a dataset of 100 files, or a pack of files with one replica, was stored plain.
+A generated column of zeros takes such a row over the limit. That was the wrong guess of the first round.
+
+**Claims.** Of all claims on a path one must win, by a unique index that no longer has the packed ones. A new claim looks at the packs, and a trigger looks again, as for names.
+Whoever locks or drops a claim first makes it loose under the packer's gate, so those statements are as they were. A claim whose replica went before it was packed stays loose, since only its hash is known.
+
+**An erased file** is a slot with a flag, and loses its GUID and MD5 when it is erased.
+
+**Not taken.**
+
+| Option | Why not |
+|---|---|
+| [Whole paths in lz4, and a GIN index of their endings](packs/adopted-paths.patch) | 126 bytes, no claims, and no paths in datasets' folders, which every tape copy has |
+| Finding a claim by the name in its path | A path does not tell the scope. Not built |
+| GIN with two short keys for claims, as for GUIDs | At 900 million files each registration would read some 400 packs, by estimate |
+| A replica's second time as a difference | Imported replicas have one time, copies have two equal ones, and a batch shares them. Two replicas take 30 bytes, 16 of them incarnations. Under 6 could be won, for a decoding in each look-up |
+| Larger packs | 64 files make a row of 5 kB, which fills two thirds of a page. 32 fill 88% |
+
+The uploaded file misses its goal by 18 bytes. 32 are its GUID and MD5, 16 its incarnations, 27 its name, and 31 its share of a dataset and a rule.
+
+### What packed files cost
+
+The server's CPU in µs a file, on those 40,000 files, one run on a busy machine. `look_at` now reads packs in one pass, which took its 2,000 files from 9.1 to 4.1, and one from 570 to 300.
+
+| | Uploaded: loose | Packed | Imported: loose | Packed |
+|---|---|---|---|---|
+| A look-up by name, 100 at once | 18 | 27 | 37 | 63 |
+| The replicas of 1,000 neighbours | 1.3 | 4.0 | 18 | 57 |
+| `files.look` at 2,000 neighbours | 3.1 | 4.1 | 13 | 19 |
+| The same at 100 scattered files | 10 | 22 | 19 | 56 |
+| The audit's export | 6 | 12 | 9 | 41 |
+| A new claim | | | 29 | 51 |
+| The search for a content that no claim has | | | 23 | 31 |
+| Packing | | 50 to 65 | | 150 to 200 |
+
+A path costs most where the statement lacks the file's name. Handing forms to the API would end that, but would spell paths in two languages.
+
+### What being on by default needed
+
+- The packer only tried its gate, so erasures that follow each other would have starved it. It now waits its turn.
+- 2,000 files that each lie in another pack take 1.5 s, with the gate held. Batches now halve when they take over a quarter of a second.
+- Random keys leave a few in a hundred loose, and each pass read those again. At 900 million files that is a quarter of an hour by estimate. A large table is now passed over until the runs would gain 16 each.
+- An hour's rest keeps files that come and go out of the packs, and bounds what an import leaves loose.
+
+### The evidence for that
+
+All with `files.pack_after=0s`, on a machine that was several times overloaded.
+
+| Trial | Outcome |
+|---|---|
+| The fault test on one cell: seed 5501 before this round's format, and 5502 with it | No breach |
+| On three cells, seed 5503 | One breach: [a restore failed](bugs/restore-before-failover-with-a-prepared-transaction.md), for a reason apart from packs |
+| On three cells, seed 5504 | The checker did not know S3's parts under the new paths. Mended, it finds one breach: an attachment [waited for a cell](bugs/attachment-waits-for-a-cell-that-starts-slowly.md) that was down for 63 s |
+| On three cells, seed 5511, 240 s | No breach, in 243 faults and 58,733 calls. It drew no blackout |
+| By hand, by a model that wrote none of it, on one cell and three, new and upgraded from 0.5 | 300 to 7,000 files were registered or imported, packed (some after 2 s), erased, audited and restored. No listed path looked dark, no taken one could be registered, and links kept their targets, also after cell 0 alone was restored |
+| The simulation | 51 seeds on one cell before the merge. Then 71 on one cell and 12 on three passed. Seed 55608 failed as a connection to PostgreSQL closed with nothing logged, and passed when it was replayed |
+| A rule on 3 million files, one run each, with two evaluators | Loose, its locks took 234 s, for 166 s of the catalogue's CPU and 80 of the evaluators'. Packed, 151 s, for 75 and 98. The load differed, so this shows only that it is not much slower. It found [slow views](bugs/views-quadratic-after-packing.md) |
+| Packing again after a rule | Only on 21,200 files |
+
+The mix has not been run on packed files, and nothing here was timed on a quiet machine.

@@ -35,3 +35,17 @@ Otherwise a path's judge would change when a cell with that number is added.
 
 They could have been listed as dark and held. But an approval would then delete a lost cell's data, and registering them would let that cell, once restored, delete another's only copy.
 So they are left alone, and the dump's note counts them.
+
+## Deletions after an import
+
+Any cell may list a link to a path that is to go, so each reaper's batch asked every cell. That is cells squared in statements and connections, and one silent cell stopped all deletion.
+A link has its target's size and checksum. So the directory now says which cells have ever adopted a content, and a batch asks cell 0, the directory, and those. That is nearly always its own cell alone.
+
+| Easy to get wrong | What is done |
+|---|---|
+| A directory that was put back lacks rows | They lie in `path_cells`, and the newest are vouched for as a path's are |
+| Claims from before the upgrade, or before a restore, have no rows | A cell is asked until its steward has walked its claims in the present era. So no step of a restore has to know of this |
+| A claim shows in its cell while the directory's branch is only prepared | The reader first waits out the branches that are prepared there. After 0.125 s it asks every cell |
+| A dark file's checksum is unknown, or its path can be decoded twice | It asks every cell |
+
+It costs the directory a row for each adopted file, beside the one for each adopted replica. It has not been timed.

@@ -45,4 +45,4 @@ A repeat, on a host that was starved far worse, had 353 breaches, and none from 
 The other 11 were answers that the load could not use, and the one that was printed far enough lacked a URL too. The load now reports a missing URL as a breach of its own kind. That the 905 were the same is inferred.
 A run of `--readers --tenfold -k 0.2` had no breach.
 
-The early readings that remain are [an open bug](bugs/older-task-dates-a-deletion.md).
+The early readings that remained were [a bug, since fixed](bugs/older-task-dates-a-deletion.md).

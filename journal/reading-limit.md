@@ -18,6 +18,8 @@ A file of 333 MB takes 3 to 4 s, so a store could witness under six deletions a 
 A reading's seconds a byte are compared with the best running mean for files of its size, to a power of two. One mean for all sizes would take a run of small files for a jam, since their time is round trips.
 Under twice the best, each reading that ends while others wait adds a slot. Over three times, it takes a quarter of one, and a timeout takes one. At the least limit, 8, the best is learnt anew, so a store that is slow for other reasons gets its streams back.
 
+Those factors are now [1.5 and 2](busy-disks.md).
+
 Each process adapts by itself. The sum is held to the store's limit by the shares that cells already use for copies, which divide by need. So the table of loans, which divided equally, is gone.
 
 ## What it costs

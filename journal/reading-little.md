@@ -19,7 +19,25 @@ A rule's state is never stored, so no index can have it. But a rule that is not 
 | Joining the scope's names | A rule may be on a file, and a scope may have 500 million |
 
 **Cost.** A rule has five more index entries, and its first announcement is no longer a HOT update. `state=STUCK` reads all rules that are not OK: going by the announcement [missed some](bugs/stuck-listing-lags.md).
-Searches of datasets by `length` or `bytes` still read their scope, for the same reason as the second option.
+The side table also has the kind of each rule's DID. With many cells their first pages are small, and double: 19 cells had taken up to 6 s on a busy machine for the first thousand.
+
+## Collections by their totals
+
+A search by `length` or `bytes` read its whole scope, at 4 µs a dataset. `collection_sizes` now has each dataset's totals, indexed, and a trigger logs in `resized` those that have changed since.
+A search takes its candidates from both in one snapshot, adds containers and spread collections, and tests each as before. So a late or dead expirer makes it slower, and never wrong.
+
+| Option | Why not |
+|---|---|
+| An index of the counters | Their updates would cease to be HOT, and a total is the sum of shards that may be negative |
+| Marking the dataset's own row | Uploads to one dataset would wait for each other |
+| Only closed datasets | Many users close none, and files also leave closed ones |
+
+**Cost.** One more small row for each dataset whose members a transaction changes. It is not timed.
+
+## The ids of ended rules
+
+They were kept for ever, at 53 GB a year for K = 10. Each now goes a year after its rule. That is far longer than for tries, because a repeated import relies on them too.
+The upgrade stamps all ids through a column's default, without writing a row, and the sweep clears the stamp of one whose rule lives. A walk of the whole table would need no trigger, but falls behind near K = 100.
 
 ## Attributes
 
@@ -36,6 +54,10 @@ Things are matched by name, and the sums are by id. So the names are summed firs
 Side by side at a load average of 90, 2 million files with 20 changed datasets took 154 s to list before and 43 s now. The whole command fell from 86 s a million files to 32, against a goal of 3.
 In a profile of 500,000 files the sums took 1.3 s a million, and each range that differed 0.3 s. What stands in the way is the rest: loading the dump and building its indexes took 3 s a million even on an idle machine.
 Only a restore that swaps in the base's own files would avoid that.
+
+With 2 million packed files the command first took 72 s a million, at a load average of 80. Nearly half was the benchmark's own fault, as some of the 32 s may have been:
+its last name had a random date, so half the catalogue counted as newer than the backup. With that mended, no statistics of the packs' arrays (13 s, then 2), and births sought by the pack, it took 15 s a million at a load average of 55.
+Those are single runs. Loading the dump's text is a third of what is left, and the 20 ranges that differ a quarter.
 
 Hashing the existing pages was weighed: it needs no such argument, but still looks up two names for each membership.
 

@@ -44,7 +44,7 @@ A promotion replaces `/sync` by compare-and-swap, and only the named standby may
 - **Commits wait for one standby alone only after a swap that named it has succeeded.** That holds for going back to A too. So a request whose answer was lost can no longer take effect,
   and a restarted Patroni need remember nothing. If A's promotion came first, the swap fails, and the old primary waits for A for ever.
 - **When does step 1 hold?** A reload is only a signal. In `syncrep.c` it is the WAL sender that releases commits, when it reads a reply, by its own copy of the setting. Its loop takes a pending reload before it reads replies,
-  so under the old setting it can release only WAL that it had sent around the signal, which it had read as flushed before. The postmaster signals all its children before it takes another connection, so we make one,
+  so under the old setting it can release only WAL that it had sent around the signal, which it had read as flushed before. The postmaster signals its children in rounds, so we wait until [three have reached our own session](bugs/crowd-keeps-new-primary-from-naming.md),
   and then read the setting back with X. Patroni sleeps for 0.1 s instead.
 - **The file must be replaced whole.** Steps 1 and 3 are so close that a process may read `postgresql.conf` for the first while it is written for the second, and a checkpointer that finds no setting releases every commit.
   We guessed that Patroni empties it first. Version 4.1.6 renames a draft, and a test holds it to that.

@@ -185,4 +185,4 @@ This was the manual's table for 0.1 (`7e1c297`), on Python 3.14.8, with the goal
 | Look-ups | Each has TLS and a fence. At 32 at once a call costs 0.4 to 0.5 ms of CPU, and one run of three met the goal. One at a time, a fence is shared with no other call |
 | Listing | The goal allows 9 µs a file. One API process spends 13 to 28 on each, while the catalogue spends 9 to 17 on the next page |
 | Dump | The goal is 3.6 s. The comparison ends after 2.7 s, and asking the store about the findings takes 1 s more. That, and reading 2 million replicas out of the catalogue, are timed only for Kestrel |
-| Bytes | In version 0.1 a file was six rows and nine index entries, whose fixed costs outweighed their data. Version 0.2 [packs them](../../journal/one-row.md) |
+| Bytes | In version 0.1 a file was six rows and nine index entries, whose fixed costs outweighed their data. Version 0.2 [packs them](one-row.md) |

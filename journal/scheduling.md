@@ -250,7 +250,7 @@ only part of a file, and the one entrance rests on its seeing the whole. A [safe
 
 ## The storm on a quick VM
 
-Two runs from before back-pressure and the fencing of the movers' reads. [The manual](../docs/performance/transfers.md#the-storm-storm) has the method.
+Two runs from before back-pressure and the fencing of the movers' reads. [The manual](figures/transfers.md#the-storm-storm) has the method.
 
 | | Goal | Refusing | Hanging |
 |---|---|---|---|
@@ -272,6 +272,6 @@ get its share of the CPU and of the sources' slots. A copy cost 0.32 to 0.38 ms 
 
 ## The flood and the links on a busy machine
 
-[The manual](../docs/performance/transfers.md) has the methods. On 8 cores that other work shared, three runs of `flood` gave other accounts' rules a p99 of 0.9,
+[The manual](figures/transfers.md) has the methods. On 8 cores that other work shared, three runs of `flood` gave other accounts' rules a p99 of 0.9,
 1.0 and 2.2 s, and the flood's own a median of 36, 51 and 71 s. At a load of 44, a 40 MB/s link of `bandwidth` once gave 78%, since the
 throttle was no longer the limit.

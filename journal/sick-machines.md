@@ -1,6 +1,6 @@
 # Machines that are sick but alive
 
-**Status:** in use. The figures are in [docs/performance/failover.md](../docs/performance/failover.md#machines-that-are-sick-but-alive).
+**Status:** in use. The figures are in [docs/performance/failover.md](figures/failover.md#machines-that-are-sick-but-alive).
 
 ## The problem
 Dead and frozen machines cost 3 to 6 s. On nine separate machines at `0c053eb`, five lesser faults cost as long as they lasted.

@@ -53,8 +53,13 @@ a few seeds with their own themes find. The seeds are those of the day, since an
 | `locked-replica` | No page: a locked replica counts as spare | moves | 1 | 3 |
 | `kept-by-rule` | No page: an erasure waits for no rule | erasures, members | 1 | 3 |
 | `clashing-lock-refused` | No page: a moved rule may lock another's copy. It showed as a rule that stayed pending, which was not traced to the edit | drains, members | 3, after 3 that missed it | 5 |
+| `tape-witness-read` | [A tape's cached checksum let the only good copy go](bugs/known-KL1-rotten-large-witnesses.md) | moves, damage | 1 | 1 |
+| `witness-is-read-after-settling` | [A reading from before the settling counted](bugs/witness-read-before-it-settled.md). It found the edit by a tape's writing that counted as a reading, and with no power cut | moves, damage | 2 | 1 |
+| `witness-read-since-queued` | No page: a witness's writing counts as its reading | moves, damage | 4 | 1 |
 
-That is twelve edits, of which eight belong to seven bugs that have a page. The aim was ten such bugs. Earlier forms of the story had missed `wanted-again`, `tape-for-undo` and `tape-buffer-is-read` in 3, 7 and 4 seeds.
+The last three needed [the later judge of witnesses](bugs/judge-stricter-than-the-promise.md), which asks each deletion for a reading, so no file had to be lost.
+
+That is fifteen edits, of which ten belong to nine bugs that have a page. The aim was ten such bugs. Earlier forms of the story had missed `wanted-again`, `tape-for-undo` and `tape-buffer-is-read` in 3, 7 and 4 seeds.
 
 ## What it missed
 
@@ -67,7 +72,10 @@ Some of these ran on earlier forms of the story. The causes are guesses.
 | The fixes of [two](bugs/second-drain-joins-rules-for-one-store.md) [drains](bugs/drain-takes-copy-that-another-is-leaving.md) | 3 each | Likewise |
 | `former-locks-noted` | 9 | No invariant says that an undone rule returns to the same stores |
 | `marker-before-check` | 8 | An upload must meet a bare mount point before a ping has found it |
-| `witness-is-read-after-settling`, `tape-witness-read` | 7, 4 | Small witnesses on disk are always read. On tape the one witness must be the copy that rotted |
+| `reading-of-a-day`, [an old reading](bugs/known-KL1-stale-reading.md) | 8 | A later check also compares the reading with the time of queueing, and few stories last over three minutes |
+| `reported-witness-is-read-again` | 6 | It first showed in one seed of about 150 |
+| `adopted-copy-is-unread` | 6 | A mover must die with a whole copy, which must then be the only witness |
+| `disk-takes-tapes-seat`, `return-merges-no-copies` | 4, 3 | A rule on both media must lose its last tape, or its last disk |
 | `failed-source-is-deleted`, `failed-write-is-not-kept`, `wrong-figure-makes-a-lost-file` | 6, 2, 2 | A wrong checksum is refused before any upload is open |
 | `only-a-copy-and-its-source-are-saved`, `rescued-copy-settles` | 3, 2 | The story never sends an unconfirmed file again, or loses every copy |
 

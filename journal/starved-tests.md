@@ -29,12 +29,17 @@ Runs at a load of 200 still had time-outs.
 | Paths that wait | They wait only while copies are quick | The test admits them 60 s ahead |
 | A call just behind a suspension | With several cells, a change leaves a lock's queue after 200 ms | In that module it stays |
 | Errands of siblings | Four beats of 10 ms shunned a sibling | Only the tests of silence shun |
+| An exception to a campaign | Three calls had to come within a notice of 3 s | The expirer is held until they have |
+| The properties | Each run drew new examples, so one tree could pass and then fail | They replay, unless `--hypothesis-profile=new` is given |
+| A carousel whose file has left the tape, in two tests | It is done once its copy is the last, which may be before the tape is mended | They also wait until that copy has gone |
+| Revisions under crashes | It ran for 12 s, and then required that some rule had been replaced | If none has, the changes and their checks go on without crashes until one is |
+| A failover amid a commit | Its look for a waiting commit could try the paused standby first, for 5 s. The standby was then replaced, and pausing it held nothing up | It asks the primary on an open connection, and pauses whichever standby is named |
+| Work that overruns | By the code, a look at the catalogue from the test's outage could fail during the next try. It failed once, and left no log | It waits for that look to end |
 
 ## What did not work
 A power cut's test had failed once, and left no log. It then passed 60 times at a load over 100. With its event loop slowed 25 times it failed
 eight times of eight, but before the cut, which shows nothing. Its cause is not known. It now fails at once if the file is marked lost.
 
 ## What is left
-- `free_ports` reserves a port for a minute, so a node that is down for longer can lose it to another cluster. One run had a clash of ports.
 - `test_dumps_are_collected_from_the_store` timed out once at a load of 207, with nothing in its logs.
 - `launcher/test_arrears.py` needs its caller to outpace a slowed daemon. It timed out once, while the workers shared a session.

@@ -34,4 +34,4 @@ the templates that it has made. Positions would not do, since the templates may 
 already waiting at the upgrade get theirs [from the history](bugs/KW8-waiting-match-remakes-rule.md).
 
 ## Another run
-At a load of 60 to 80, a run before [the manual's](../docs/performance/subscriptions.md) took 2.5 and 11 times as long for ten times the size.
+At a load of 60 to 80, a run before [the manual's](figures/subscriptions.md) took 2.5 and 11 times as long for ten times the size.

@@ -36,7 +36,9 @@ dCache syncs what it pulls, and EOS does with `eos.iotype=csync`. Neither can be
 
 ## Cost
 
-- An upload at XRootD takes one more transaction, one more read and six round trips, on a connection that is kept. The store sums the file after the sync.
+- An upload at XRootD takes one more transaction, one more read and two round trips, on a connection that is kept. The store sums the file after the sync.
+  It was six, which is 0.9 s from another continent. The five steps after the opening now go together. A sync that overtook its truncation would do nothing and succeed,
+  so the answers must come in order, with none put off. A server that fails that once is asked step by step from then on.
 - An upload at any other store takes one guard copy, as before, but that now goes to an XRootD.
 - A process that dies in mid-sync holds its upload up for at most 9 s. One that [falls silent](bugs/silent-syncer-holds-its-upload.md) holds it for longer.
 - Linux reports a failed write-back once. If the process that heard it dies before it records anything, the next sync succeeds. The check after the settling is still made.

@@ -1,6 +1,6 @@
 # The software that experiments already run
 
-**Status: built,** but for paths that end with the file's name. A trial of 0.5 by a model, in the role of a coordinator who runs Rucio, found that no workflow system could register its output, and that neither ROOT nor uproot could open a signed XRootD URL.
+**Status: built.** A trial of 0.5 by a model, in the role of a coordinator who runs Rucio, found that no workflow system could register its output, and that neither ROOT nor uproot could open a signed XRootD URL.
 Each call was then compared with the source of Rucio 41 and of its caller. The calls of CRAB and Rubin were taken from that trial.
 
 ## Registering
@@ -48,6 +48,30 @@ A dataset's members are `SCOPE~NAME` beneath it. Their own paths would be nicer,
 They get a port of their own, since a browser asks its user for a certificate on any port that wants one. Checking chains in Python was dropped: `cryptography` knows no proxies, and OpenSSL does.
 OpenSSL keeps a revocation list once it has read it, so the port is opened anew whenever the folder changes.
 
+## Approvals
+
+| Question | Options | Choice |
+|---|---|---|
+| What is a waiting rule? | A row of `rules` with a state, as in Rucio; or a request in a table of its own | A request. Dozens of statements read `rules`, and each would have to pass it over: quotas, erasures, drains, parts and the check. Only the routes that show rules know of requests |
+| Where? | Cell 0; or its DID's home | The home, so that an approval is one transaction. Its id carries the cell's mark, even one that the client chose, so the directory needs no entry |
+| Which rules? | Those whose plan uses a marked store; or whose expression allows one | The expression. A container's later datasets, and moves, go to any store that it allows |
+| The mark | `rule_approvers`; or `requires_approval` | The second, as in CMS. To Rucio the first only says who gets mail, and imports have brought it |
+| A lifetime | From the asking; or from the approval | The approval. So the request that is stated is the one that was asked, and a late repeat is still told by its digest. Dates and "delete after" are refused, since an order must be given by someone who has the right at that moment |
+
+The usual calls take no further statement. A request is looked for only when no rule has that id, and the list of a DID's rules probes for them in its own statement.
+
+## Lifetime campaigns
+
+A campaign's orders are ordinary lifetimes whose `person` is the campaign, as with scratch space. So no daemon knows of campaigns, and nothing new can delete.
+
+| Question | Options | Choice |
+|---|---|---|
+| Where is a campaign? | A row in cell 0; or one in each cell that has a dataset of it | Each cell. No step crosses cells, and a restore of one leaves no order that the undo cannot find |
+| Others' rules | End them too, as Rucio's atropos does; or wait | Wait. That promise holds for every erasure, and the list names each rule |
+| A waiting exception | Holds the erasure up; or not | Not. Anyone may ask, so anyone could stop a campaign. An approval still saves a dataset from its undo window |
+| Who has read a dataset? | A row for each pair; or the last 100 accounts in its row of reads | The array. It is written by the update that counts the reads. A row for each pair would double the fold's writes |
+| An exception beside a new campaign or an undo | Row locks; or one gate for the cell | The gate. With row locks, a campaign and an approval could each miss the other |
+
 ## Speed
 
 These are single runs on 32 shared cores with a load of 85 to 95, so the times are too long and only the ratios within a row mean much. They need repeating on an idle machine.
@@ -70,16 +94,32 @@ The last misses the goal of a tenth. A guess, not traced: 16 threads take turns 
 Twice Rucio's rate is not shown, and a pilot's files are far from it. `_register_written` takes each file through its own transactions, and its store copies it to a path that the pilot cannot write.
 Eight clients gain little over one, which points to the work for each file, and not to waiting. Next, open and answer a call's files in one transaction, as `POST /v1/uploads` does.
 
+[A patch](the-fields-software/pilots-in-batches.patch) does that, and passes its tests. It is not merged, since the benchmark's own set-up hung before it reached a pilot's files.
+With that mended, one run of `--files 3200 --api 6 --store 3` on a busy machine, without the patch, gave 745 and 2,064 files a second in place, and 39 and 122 from pilots.
+
 On a link capped at 2 MB/s, with 400 files in 81 s, the time left was 1.47 times the truth at 5 s, and at most 1.2 times from 15 s on.
 
-## Not built: a path that ends with the name
+## A path that ends with the name
 
-The form would be `SCOPE/FOLDER/ID-INCARNATION.NAME`. A folder for each replica would cost a request to make it and one to remove it, and leave empty ones.
+The form is `SCOPE/FOLDER/ID-INCARNATION-LENGTH.NAME`. A folder for each replica would cost a request to make it and one to remove it, and leave empty ones.
 A replica's path is not stored, so something that is stored must tell the two forms apart.
 
-| Mark | Cost |
+| Mark | Outcome |
 |---|---|
-| The incarnation's sign, its only free bit | Every place that prints, packs or matches an incarnation |
-| A high bit of the file's id | A gap in the ids, for all that samples or walks them. Old files keep the old form |
+| The incarnation's sign | **Chosen.** It was the only free bit. A path stays a pure function, so an upload that 0.5 opened can be sealed in either form |
+| A high bit of the file's id | Dropped. It leaves a gap for all that samples or walks ids, and old files would keep the old form for new copies |
 
-Either way, the audit, the search for twins, recovery and two SQL functions read names and ids out of paths, and each decides on deletions. So it needs the whole suite and the fault test, in a change of its own.
+With the name last, the user chooses how a path ends. That brought four dangers.
+
+| Danger | Answer |
+|---|---|
+| A site's `PATH.old` would parse as Kestrel's own path, of a file `NAME.old`. It could be deleted at a shared store, or recovered under that name | The path has the name's length. A checksum would do more, but PostgreSQL and DuckDB must work it out too |
+| A name that ends like an old path, as when a copy from a store is uploaded again, would parse both ways | The old form is tried first, so no old path changes its meaning. Such a name gets the old form |
+| XRootD acts on endings such as `.meta4`, `.fail` and `.lock` | Those get the old form too |
+| 250 characters and the tag pass a file system's 255 | The first 200, as before, and the last 8. So the folder that spells out the rest is the same for both forms. The longest part has 245 |
+
+`own_name` parses a path in Python, and `tag_in_path` in SQL. `tests/audit/test_path_forms.py` holds them, and the audit's query, to the same answers.
+The stand-ins' background files have small positive incarnations, so they keep the old form, and the stand-ins in Go did not change.
+Upgrading from 0.5 ends its processes before any new one runs, so none meets a negative incarnation.
+
+Most of the work was in the tests: about 70 places looked for a file at a store by the start of its name, and those that assert an absence would have passed for nothing. They now use `tests/support/stored.py`.

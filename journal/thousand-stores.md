@@ -2,7 +2,7 @@
 
 **Status:** a record of runs of version 0.1, which have not been repeated. The fixes that it chose are in use.
 
-Current figures and hardware are in [docs/performance/scale.md](../docs/performance/scale.md).
+Current figures and hardware are in [docs/performance/scale.md](figures/scale.md).
 
 ## What grew with the square of the stores
 The first guess was idle polling. It was wrong: 970 more stores added 2 to 5% of a core. The mix passed too.

@@ -68,7 +68,7 @@ More processes were not tried.
 
 The time until writes resume, measured in the same way at `4870e87`, shows no change. No acknowledged write was lost, and no read was stale.
 
-| [Failover](../docs/performance/failover.md), each run, s | 0.2 | `4870e87` |
+| [Failover](figures/failover.md), each run, s | 0.2 | `4870e87` |
 |---|---|---|
 | The primary's machine dies | 1.7, 1.7, 1.7 | 1.6, 1.7, 1.5 |
 | It freezes | 3.7, 3.7, 4.0 | 3.7, 3.6, 4.0 |

@@ -12,10 +12,10 @@ Kestrel used 27 to 29 times the least CPU that the work could need. [where-the-t
 4. What do look-ups in lists and the optimised interpreter gain with 43 cells, where a list has few calls for each?
 
 ## Method
-`benchmarks.scale.fleet` ran [the mix](../docs/performance/mix.md) on the layout of [the earlier run](../docs/performance/scale.md#900-million-files), without standbys or `kestrel check`: 36 cells, six for the directory, cell 0, eight API machines, three for stores and one for the load.
+`benchmarks.scale.fleet` ran [the mix](../docs/performance/mix.md) on the layout of [the earlier run](figures/scale.md#900-million-files), without standbys or `kestrel check`: 36 cells, six for the directory, cell 0, eight API machines, three for stores and one for the load.
 Each machine sampled its cores five times a second. Beside the load, further look-ups went through a known API machine to a known cell.
 "Before" is `462698e7` on Python 3.11. "With lists" is `cdc7eaed` on Python 3.15, 20 minutes later, on the same machines and catalogue. It has lists for look-ups only, and no waves or packs.
-Each is one run, and processors differ by up to a factor of two. **The big rule made no copy in either,** so both had less to do than the specification asks. We did not trace why; other rules were refused or unanswered in those seconds.
+Each is one run, and processors differ by up to a factor of two. **The big rule made no copy in either,** so both had less to do than the specification asks. [A likely cause](bugs/parts-follow-in-turn.md) was found later; other rules were refused or unanswered in those seconds.
 
 ## The table
 | | Before | With lists |

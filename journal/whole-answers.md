@@ -23,7 +23,7 @@ A mover gathered its copies in memory, and [a kill lost them](bugs/k37-accounts-
 So that transaction appends one row to `traffic_batches`, whatever its number of copies, in the statement that it sends anyhow. Every 2 s any mover moves those rows into the totals.
 
 A copy gains no statement and no request. A mover gains one unfenced read in 2 s, and a busy one runs three statements for each 100 batches, where it ran four in 2 s.
-The mover no longer has to guess whether a commit whose answer was lost has counted.
+The mover no longer has to guess whether a commit whose answer was lost has counted. Failed attempts go in the same row.
 
 ## Totals over several cells
 

@@ -18,7 +18,7 @@ taken for an error number. So the tests now use the default delay.
 | HEAD the name, then COPY ([the patch](xrootd-clusters/ask-first.patch)) | 23, over 2,000 files | Each copy holds a slot for 5.4 s, so 200 slots allow at most 37 |
 | Scouts, and COPY at a data server | 165, over 5,000 files | A single server took 340 and 161 in the same two runs |
 
-[The manual](../docs/performance/storage.md#an-xrootd-cluster) has the figures from quiet cores. More slots would lift the second row, but `max_inbound` is the site's to choose.
+[The manual](figures/storage.md#an-xrootd-cluster) has the figures from quiet cores. More slots would lift the second row, but `max_inbound` is the site's to choose.
 
 Our names are new, so the wait proves nothing. All that we need of the redirector is its choice of a server, and a choice made for another name serves as well.
 A *scout* is a PUT of a throwaway name with a token that can only read. It is redirected after the delay, and refused by the data server, so it

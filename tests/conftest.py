@@ -16,10 +16,15 @@ os.environ.pop("PYTHONDONTWRITEBYTECODE", None)
 sys.dont_write_bytecode = False
 
 # The properties say nothing of speed, and a busy machine stalls any example now and then.
-hypothesis.settings.register_profile(
-    "unhurried", deadline=None, suppress_health_check=[hypothesis.HealthCheck.too_slow]
-)
-hypothesis.settings.load_profile("unhurried")
+# Like the simulation's seeds, their examples replay. `--hypothesis-profile=new` draws others each time.
+for profile in "new", "replayed":
+    hypothesis.settings.register_profile(
+        profile,
+        deadline=None,
+        suppress_health_check=[hypothesis.HealthCheck.too_slow],
+        derandomize=profile == "replayed",
+    )
+hypothesis.settings.load_profile("replayed")
 
 Cluster.ahead = clocks.CLUSTERS_AHEAD
 

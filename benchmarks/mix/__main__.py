@@ -8,7 +8,19 @@ from pathlib import Path
 import click
 from msgspec.structs import replace
 
-from benchmarks.mix import clusters, machine, programs, real, real_report, records, report, staging, trace
+from benchmarks.mix import (
+    blame,
+    clusters,
+    machine,
+    programs,
+    real,
+    real_report,
+    records,
+    report,
+    staging,
+    trace,
+    unfinished,
+)
 from benchmarks.mix.ledger import Ledger
 from benchmarks.mix.scenario import PARTS, Shape
 from kestrel.cli.arguments import PAIR
@@ -42,6 +54,7 @@ def _size(name, least, meaning, most=None):
 @_size("accounts", 1, "Accounts.", 10_000)
 @_size("lifetime", 6, "Seconds that a rule lives. The warm-up is half as long again.")
 @_size("seed", 0, "Of the traffic. Names are new in every run.")
+@click.option("--packed", is_flag=True, help="Load the archive packed, under names of real length.")
 @click.option("--real", is_flag=True, help="The model of a real grid: real sizes, rates, systems and default limits.")
 @click.option("--tenfold", is_flag=True, help="With --real, a grid of ten times today's.")
 @click.option("--readers", is_flag=True, help="With --real, a reader at each site.")
@@ -158,7 +171,11 @@ def judge_run(cluster, scenario, machines, timeline, *, killed=False):
         print(f"This machine's logs are in {clusters.copy_logs(cluster)}.")
     if scenario.shape.real:
         print(*real_report.late_uploads(ledger), real_report.bytes_written(ledger), sep="\n")
+        print(*blame.rooflines(ledger), *blame.culprits(ledger), sep="\n")
     print(*report.summary(ledger, machines, verdicts), sep="\n", flush=True)
+    if not (held or scenario.shape.real):
+        for line in unfinished.account_of(ledger, cluster, machines[0].start):
+            print(line, flush=True)
     return held
 
 

@@ -15,7 +15,7 @@ def processes(rows):
     found = defaultdict(list)
     for row in rows:
         prefix = row["name"].partition("-")[0]
-        if row["role"] not in ("api", "registrar", "store"):
+        if row["role"] not in ("api", "registrar", "finder", "store"):
             found[int(prefix.removeprefix("cell")) if prefix.startswith("cell") else 0].append(row)
     return found
 

@@ -25,7 +25,9 @@ IN_FLIGHT = 1000  # Copies at a store. The default of 200 caps the busiest store
 
 
 def _cores(shape):
-    return min(math.ceil(shape.k / (real.K_A_CORE if shape.real else K_A_CORE)), len(os.sched_getaffinity(0)))
+    """The real grid is to show the default settings, so it is sized for this machine whatever its K."""
+    here = len(os.sched_getaffinity(0))
+    return here if shape.real else min(math.ceil(shape.k / K_A_CORE), here)
 
 
 def load_parts(shape):
@@ -71,8 +73,6 @@ def own_cluster(shape, given, folder, stores_folder, ha, python_stores=False, ce
     """Unless it is given a `folder`, nothing is left afterwards. If it is, the logs are."""
     settings, grid = layout(shape)
     if cells > 1:
-        if hasattr(fitting, "CORES_AN_API_WITH_CELLS"):  # A checkout that other.py times may not.
-            settings["processes.api"] = fitting.processes("api", _cores(shape), several=True)
         daemons = {key for key in settings if key.startswith("processes.")} - {"processes.api", "processes.registrar"}
         settings |= {key: math.ceil(settings[key] / (cells - 1)) for key in daemons} | {"cells.births": "together"}
     with ExitStack() as stack:

@@ -7,10 +7,10 @@ from benchmarks.background import Dataset
 from benchmarks.mix.records import NEVER, Seen, name_in
 from benchmarks.mix.scenario import OLDEST, Rule
 from benchmarks.mix.trace import Step, key_of
+from kestrel.model.names import is_clients_path
 from kestrel.standin import synthetic
 
 CLOCKS = 0.02  # Seconds by which the clocks of two machines may differ.
-CLIENTS = "fffff"  # The end of a path that a client may write. Kestrel too may seal an upload by a PUT.
 
 LOCKED = "P4: a listed replica with a lock was handed to deletion"
 DOOMED = "P4: a listed replica was handed to deletion while a rule asked for it"
@@ -25,6 +25,7 @@ class Work(NamedTuple):
     stores: tuple[str | None, ...] = ()  # Where it is done, and then its source if that is known.
     name: str = ""  # Of its file.
     rule: Rule | None = None
+    came: float = NEVER  # Of a copy, by its store's log, whether or not it counts as done.
 
 
 class Stay(NamedTuple):
@@ -97,13 +98,19 @@ class Ledger:
         }
         return [upload.name for upload in self.seen.uploads if upload.available < NEVER and upload.name not in whole]
 
+    def writes(self, name):
+        """Each store that got its right bytes at a path of Kestrel's own, with the time at which that ended."""
+        return [
+            (store, self._written[store][path]) for store, paths in self._paths.items() for path in paths.get(name, ())
+        ]
+
     def _read_log(self, store, evidence):
         written, deleted, paths = self._written[store], self._deleted[store], self._paths[store]
         big = self.scenario.big_rule
         for change in evidence.changes:
             if change.op != "delete":
                 written[change.path] = change.time
-                if not change.path.endswith(CLIENTS):  # Only an upload that has been sealed is a replica.
+                if not is_clients_path(change.path):  # Only an upload that has been sealed is a replica.
                     paths[name_in(change.path)].append(change.path)
             elif synthetic.name_in(change.path) is None:
                 deleted[change.path] = change.time
@@ -154,7 +161,7 @@ class Ledger:
         if self.scenario.needs_hung(rule):
             self.left_out += int(due) in self.scenario.shape.window
             return
-        self.copies.append(Work(due, came if verified else NEVER, (rule.store, rule.source), name, rule))
+        self.copies.append(Work(due, came if verified else NEVER, (rule.store, rule.source), name, rule, came))
         if came < NEVER:
             self.deletions.append(Work(rule.expires, left, (rule.store,), name, rule))
 
@@ -213,7 +220,7 @@ class Ledger:
 def _merge(parts):
     whole = Seen(lookups=defaultdict(list))
     for part in parts:
-        for field in ("uploads", "big_progress", "sightings", "breaches", "lags"):
+        for field in ("uploads", "big_progress", "big_failures", "sightings", "breaches", "lags"):
             getattr(whole, field).extend(getattr(part, field))
         for field in ("accepted", "ok_asked", "ok_at", "repaired_at"):
             getattr(whole, field).update(getattr(part, field))

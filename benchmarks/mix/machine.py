@@ -146,9 +146,11 @@ def _gather(spec, start, window=None):
     kept = [path for path, op in last.items() if op != "delete"]
     evidence = Evidence(changes, len(kept), sorted(_damaged(spec, kept)))
     if window:
-        from kestrel.standin.pacing import read_readings  # The checkouts that other.py times may lack it.
+        from kestrel.standin.pacing import READINGS, read_spans  # The checkouts that other.py times may lack it.
 
-        evidence.readings = [(r.began - start, r.ended - start, name_in(r.path)) for r in read_readings(spec.state)]
+        spans = [one for one in read_spans(spec.state) if one.began >= start]
+        evidence.spans = [(one.stage, one.began - start, one.ended - start, name_in(one.path)) for one in spans]
+        evidence.readings = [span[1:] for span in evidence.spans if span[0] in READINGS]
         writes = (event for event in read_log(spec.state) if event.op in ("put", "copy"))
         evidence.written = sum(event.bytes or 0 for event in writes if int(event.time - start) in window)
     return msgspec.msgpack.encode(evidence)

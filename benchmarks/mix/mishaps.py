@@ -9,9 +9,9 @@ from contextlib import contextmanager, suppress
 from pathlib import Path
 
 from benchmarks.mix import real
-from benchmarks.mix.ledger import CLIENTS
 from benchmarks.mix.records import name_in
 from benchmarks.mix.scenario import Urn
+from kestrel.model.names import is_clients_path
 from kestrel.standin import synthetic
 from kestrel.standin.faults import set_fault
 from kestrel.standin.log import read_log
@@ -73,7 +73,7 @@ def _rot(scenario, specs, now, chance):
 def _settled(spec, dataset):
     """By name, the paths of the dataset's files that were written long enough ago, and that no cut has harmed."""
     events = (event for event in read_log(spec.state) if dataset in event.path and event.outcome == "ok")
-    last = {event.path: event for event in events if not event.path.endswith(CLIENTS)}
+    last = {event.path: event for event in events if not is_clients_path(event.path)}
     old = (
         path for path, event in last.items() if event.op != "delete" and event.time < time.time() - 2 * real.SETTLING
     )

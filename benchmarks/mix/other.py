@@ -16,7 +16,8 @@ from pathlib import Path
 
 from benchmarks.mix import programs
 from kestrel.launcher.planning import fitting
-from kestrel.standin import log
+from kestrel.model import readers
+from kestrel.standin import log, pacing
 
 MIX = Path(__file__).parent
 THEIRS = ("staging.py", "trace.py")  # Like benchmarks/background.py, they know the schema.
@@ -27,6 +28,14 @@ import os, sys
 def serve(spec):
     program = os.environ["{programs.HOOK}"]
     os.execv(program, [program, sys.argv[-1].removeprefix("--spec=")])
+"""
+
+
+# For versions up to 0.5, all of whose paths begin with the name.
+NAME_IN = """
+
+def name_in(path):
+    return path.rpartition("/")[2].rpartition(".")[0]
 """
 
 
@@ -41,8 +50,14 @@ def combine(checkout, tree):
         shutil.copy(checkout / "benchmarks/mix" / name, tree / "benchmarks/mix")
     (tree / "src/kestrel/standin/server.py").write_text(HANDOVER)
     shutil.copy(log.__file__, tree / "src/kestrel/standin")  # It reads what our stores write.
+    for module, package in (pacing, "standin"), (readers, "model"):  # The judge imports them, for --real.
+        if not (file := tree / "src/kestrel" / package / Path(module.__file__).name).exists():
+            shutil.copy(module.__file__, file)
     if not (proxy := tree / "tests/support/proxy.py").exists():
         shutil.copy(MIX.parents[1] / "tests/support/proxy.py", proxy)
+    if "def own_name" not in (tree / "src/kestrel/model/names.py").read_text():
+        records = tree / "benchmarks/mix/records.py"
+        records.write_text(records.read_text().replace("from kestrel.model.names import own_name\n", "") + NAME_IN)
     launcher = tree / "src/kestrel/launcher"
     if not (launcher / "planning").exists():  # Up to 0.5, the launcher's modules were in no packages.
         for file in (proxy, *(tree / "benchmarks/mix").glob("*.py")):

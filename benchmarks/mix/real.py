@@ -11,9 +11,9 @@ DISKS_A_LINK = 3
 NEAR, FAR = 20, 150  # Milliseconds, there and back.
 HOME = "europe"  # Of Kestrel and the load.
 SETTLING = 20  # Seconds.
-SYSTEMS = ("xrootd-5.9", "dcache", "eos-tls", "storm")  # By rank, in turn.
+SYNCING = "xrootd-5.9"
+SYSTEMS = (SYNCING, "dcache", "eos-tls", "storm")  # By rank, in turn.
 TENFOLD_IN_FLIGHT = 1000
-K_A_CORE = 0.5  # For sizing the cluster. A file needs many more requests here than in the plain mix.
 
 
 def usual_shape(quick):
@@ -44,6 +44,8 @@ def store_table(shape, rank, continent):
         "log_readings": "true",
         "processes": math.ceil(link / (2 * LINK)),
     }
+    if shape.tenfold and system_of(rank) in ("dcache", "storm"):  # They would run only 100 and 50 of those.
+        standin["copies_at_once"] = TENFOLD_IN_FLIGHT
     limits = f"max_inbound = {TENFOLD_IN_FLIGHT}\nmax_outbound = {TENFOLD_IN_FLIGHT}\n" * shape.tenfold
     limits += 'readers = ["local"]\n' * shape.readers
     limits += 'sync = "trusted"\n' * (shape.trusted and system_of(rank) in ("dcache", "eos-tls"))

@@ -1,6 +1,6 @@
 """The conditions on the model of a real grid. Each limit grows with T, the time of a file in one stream."""
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 
 from benchmarks.background import Dataset
 from benchmarks.mix import real, report
@@ -9,8 +9,10 @@ from benchmarks.mix.records import NEVER, name_in
 from benchmarks.mix.report import Condition
 from benchmarks.mix.scenario import OLDEST
 from kestrel.standin import synthetic
+from kestrel.standin.pacing import Stage
 
 UPLOAD_LIMIT, RULE_LIMIT = 5, 10  # Seconds, before 2T.
+SYNC_TRIPS = 2  # Seconds that are allowed for the requests and commits of a sync and its check.
 LINK_SHARE = 4  # A rule is expected to get a quarter of its store's link.
 TIMELY = 0.99
 
@@ -23,9 +25,7 @@ def conditions(ledger):
         return
     yield report.of_load(ledger.seen)
     if "rules" not in shape.without:
-        delays = report.small_rules(ledger, window).items()
-        rules = [(rule.at, delay, RULE_LIMIT + _time_for_rule(ledger, rule)) for rule, delay in delays]
-        yield timely("small rules OK in 10 s + 2T", rules, shape)
+        yield timely("small rules OK in 10 s + 2T", [work for _, work in _timed_rules(ledger)], shape)
     if "uploads" not in shape.without:
         yield timely("uploads confirmed in 5 s + 2T", uploads(ledger), shape)
     yield from report.of_calls(ledger)
@@ -54,6 +54,8 @@ def late_uploads(ledger):
         by_system[real.system_of(1 + stores.index(ledger.rules[upload.rule].source)), large].append(work)
     for (system, large), works in sorted(by_system.items()):
         yield f"Uploads to {system}{', large' * large}: {timely('', works, ledger.scenario.shape).figure}"
+    settled = [work for _, work in _timed_uploads(ledger, by_guards=False)]
+    yield f"Uploads, if all that outlast the settling are late: {timely('', settled, ledger.scenario.shape).figure}"
     unended = (
         one for one in ledger.seen.uploads if one.due < ledger.scenario.shape.window.start and one.available == NEVER
     )
@@ -73,7 +75,30 @@ def bytes_written(ledger):
         name_in(one.path) for one in changes if one.op == "copy" and int(one.time) in window and big.dataset in one.path
     ]
     placed, written = sum(map(_size, names)), sum(evidence.written for evidence in ledger.stores.values())
-    return f"The stores wrote {written / max(1, placed):.2f} bytes for each byte placed."
+    parts = ", ".join(f"{size / max(1, placed):.2f} in {what}" for what, size in sorted(_besides(ledger).items()))
+    return f"The stores wrote {written / max(1, placed):.2f} bytes for each byte placed: {parts or 'nothing else'}."
+
+
+def _besides(ledger):
+    """The bytes that no rule asked for. An upload's first copy within EOS seals it."""
+    rules, found = {upload.name: ledger.rules[upload.rule] for upload in ledger.seen.uploads}, Counter()
+    systems = {store: real.system_of(rank) for rank, store in enumerate(ledger.scenario.stores, 1)}
+    expiries = {(work.stores[0], work.name): work.due for work in ledger.deletions}
+    unsealed = {(rule.source, name) for name, rule in rules.items() if systems[rule.source].startswith("eos")}
+    for store, evidence in ledger.stores.items():
+        for stage, began, ended, name in evidence.spans:
+            if stage == Stage.WITHIN:
+                what = "seals" if (store, name) in unsealed else "witnesses' copies"
+                unsealed.discard((store, name))
+            elif stage == Stage.PULLING and name in rules and store != rules[name].store:
+                what = f"guards for {systems[rules[name].source]}"
+            elif stage == Stage.PULLING and expiries.get((store, name), NEVER) < began:
+                what = "witnesses' copies"
+            else:
+                continue
+            if int(ended) in ledger.scenario.shape.window:
+                found[what] += _size(name)
+    return found
 
 
 def _size(name):
@@ -90,20 +115,69 @@ def _time_for_rule(ledger, rule):
     return _twice(max(sizes)) + sum(sizes) / (link / LINK_SHARE)
 
 
+def _timed_rules(ledger):
+    for rule, delay in report.small_rules(ledger, ledger.scenario.shape.window).items():
+        yield rule, (rule.at, delay, RULE_LIMIT + _time_for_rule(ledger, rule))
+
+
+def late_files(ledger):
+    """By the kind of work: each late one's file, its beginning and its end. A rule's file is the last that came."""
+    shape, last = ledger.scenario.shape, {}
+    for work in sorted(ledger.copies, key=lambda work: (work.came, _size(work.name))):
+        last[work.rule.id] = work.name
+    kinds = {
+        "small rules": [(last.get(rule.id), work) for rule, work in _timed_rules(ledger)],
+        "uploads": [(upload.name, work) for upload, work in _timed_uploads(ledger)],
+    }
+    for kind, works in ("deletions", ledger.deletions), ("repairs", ledger.repairs):
+        kinds[kind] = [(work.name, timed) for work in works for timed in _with_limits([work], shape.window)]
+    arrivals = (work._replace(done=work.came) for work in ledger.copies)  # They have no limit, so they borrow one.
+    kinds["copies"] = [(work.name, timed) for work in arrivals for timed in _with_limits([work], shape.window)]
+    for kind, works in kinds.items():
+        late = ((name, began, delay) for name, (began, delay, limit) in works if limit < min(delay, shape.end - began))
+        yield kind, [(name, began, min(began + delay, shape.end)) for name, began, delay in late if name]
+
+
 def uploads(ledger):
     return [work for _, work in _timed_uploads(ledger)]
 
 
-def _timed_uploads(ledger):
-    """From the last byte. One that has waited out the settling does not count, since that is ten minutes in truth."""
+def _timed_uploads(ledger, *, by_guards=True):
+    """From the last byte. One that has waited out the settling is late, since that is ten minutes in truth.
+
+    But a large file's guard copy outlasts this model's settling. If one was under way then, and the stores' logs show
+    that it ended, the upload counts from when that copy would have been synced and summed. That excuses no upload which
+    a sync should have saved before it had settled.
+    """
     for upload in ledger.seen.uploads:
-        if int(upload.due) in ledger.scenario.shape.window and ledger.rules[upload.rule].source != ledger.scenario.hung:
+        source = ledger.rules[upload.rule].source
+        if int(upload.due) in ledger.scenario.shape.window and source != ledger.scenario.hung:
             size = _size(upload.name)
-            limit = min(UPLOAD_LIMIT + _twice(size), real.SETTLING)
-            if upload.sent < NEVER:
+            limit = UPLOAD_LIMIT + _twice(size)
+            if upload.sent == NEVER:
+                yield upload, (upload.due + _twice(size), NEVER, min(limit, real.SETTLING))
+                continue
+            written = ledger.writes(upload.name)
+            settled = min((time for store, time in written if store == source), default=upload.sent) + real.SETTLING
+            syncing = (time for store, time in written if _syncs(ledger, store) and _began(time, size) < settled)
+            saved = min(syncing, default=NEVER) + 2 * size / real.SUMMING + SYNC_TRIPS
+            if upload.available < settled:
                 yield upload, (upload.sent, upload.available - upload.sent, limit)
+            elif by_guards and settled <= saved < NEVER:
+                yield upload, (upload.sent, max(upload.available, saved) - upload.sent, limit)
+            elif by_guards and upload.available < saved == NEVER and upload.sent + limit > ledger.scenario.shape.end:
+                continue  # Its guard copy still has time.
             else:
-                yield upload, (upload.due + _twice(size), NEVER, limit)
+                yield upload, (upload.sent, upload.available - upload.sent, min(limit, settled - upload.sent - CLOCKS))
+
+
+def _syncs(ledger, store):
+    return real.system_of(1 + ledger.scenario.stores.index(store)) == real.SYNCING
+
+
+def _began(ended, size):
+    """At the latest."""
+    return ended - size / real.STREAM
 
 
 def _with_limits(works, window):
@@ -129,7 +203,8 @@ def witnessed(ledger):
     for store, evidence in ledger.stores.items():
         for began, ended, name in evidence.readings:
             readings[name].append((store, began, ended))
-    done = [work for work in ledger.deletions if work.done < NEVER and work.rule.id in ledger.seen.ok_at]
+    end = ledger.scenario.shape.end  # After that the stores' logs are gathered, each at a moment of its own.
+    done = [work for work in ledger.deletions if work.done < end and work.rule.id in ledger.seen.ok_at]
     unread = [
         work
         for work in done

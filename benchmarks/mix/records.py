@@ -11,6 +11,7 @@ import msgspec
 from msgspec import Struct
 
 from benchmarks.mix.scenario import Scenario
+from kestrel.model.names import own_name
 
 NEVER = math.inf
 
@@ -55,6 +56,7 @@ class Seen(Struct):
     ok_asked: dict[str, float] = {}  # By rule: when the question was put whose answer was OK.
     ok_at: dict[str, float] = {}  # When that answer came.
     repaired_at: dict[str, float] = {}  # By the path that was lost.
+    big_failures: list[str] = []  # Of the calls that stated it.
     big_progress: list[int] = []  # Verified copies, at each end of the measured time.
     sightings: list[Sighting] = []
     breaches: list[str] = []
@@ -79,6 +81,7 @@ class Evidence(Struct):
     read: int  # Files read from its disk.
     damaged: list[str]
     readings: list[tuple[float, float, str]] = []  # When a whole file's began and ended, and its name.
+    spans: list[tuple[str, float, float, str]] = []  # Likewise for each stage of a file there, which comes first.
     written: int = 0  # Bytes, within the measured time.
 
 
@@ -111,7 +114,7 @@ def ahead(reading):
 
 
 def name_in(path):
-    return path.rpartition("/")[2].rpartition(".")[0]
+    return own.name if (own := own_name(path)) else ""
 
 
 def save(record, file):

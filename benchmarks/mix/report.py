@@ -161,6 +161,8 @@ def _none_old(noun, works, window):
 def _big_rule(ledger):
     shape, progress = ledger.scenario.shape, ledger.seen.big_progress
     name = "the big rule runs, and adds a tenth"
+    if failures := ledger.seen.big_failures:
+        return Condition(name, False, f"stating it failed {len(failures)} times: {failures[0]}")
     if len(progress) < 2:
         return Condition(name, False, "its progress could not be read")
     rate = min(progress[1] - progress[0], _within(ledger.big_copies, shape.window)) / shape.duration

@@ -27,6 +27,7 @@ LENDERS = 2  # Cells from which a borrowing dataset has its files.
 LEAD = 3  # A dataset is made this long before its first upload.
 PATTERNS = 10_007  # Of owner and stores, in the archive. A prime, so that every cell gets them all.
 SCOPE = "mix"
+PRODUCTION = ".PhPy8EG_A14_ttbar_hdamp258p75_nonallhad.e8514_s4162_r14622_p5855"  # A file's name then has over 110.
 PAUPER = "pauper"  # An account whose quota is too small for any rule.
 PARTS = ("uploads", "rules", "lookups", "losses", "big", "hang", "check", "trace")
 _GOLDEN = (math.sqrt(5) - 1) / 2
@@ -53,6 +54,8 @@ class Shape(Struct, frozen=True):
     readers: bool = False  # With a reader at each site.
     trusted: bool = False  # The operator vouches for dCache's and EOS's syncs.
     mishaps: bool = False  # With power cuts and rot.
+    packed: bool = False  # The archive is loaded packed, under names of real length.
+    grids: int = 1  # So many stores share each rank. One stand-in has one machine, which a very high K would fill.
     encore: int = 0  # Seconds more of the same load, for a fault. They are reported apart.
     without: tuple[str, ...] = ()
 
@@ -94,6 +97,7 @@ class Shape(Struct, frozen=True):
         found += [f"rules that live {self.lifetime} s, not {REAL_LIFETIME}"] * (
             self.real and self.lifetime < REAL_LIFETIME
         )
+        found += [f"the load of each store shared by {self.grids}"] * (self.grids > 1)
         found += ["judged by its promises alone"] * self.mishaps
         found += ["the operator's word on syncs"] * self.trusted
         found += ["stores that settle, so no deletions"] * self.settling
@@ -135,8 +139,10 @@ class Archive(Struct):
         return self.share(0, 1)
 
     def share(self, turn, turns):
-        for number in range(turn, self.datasets, turns):
-            yield self.patterns[number % len(self.patterns)]._replace(name=self.naming % number)
+        return map(self.dataset, range(turn, self.datasets, turns))
+
+    def dataset(self, number):
+        return self.patterns[number % len(self.patterns)]._replace(name=self.naming % number)
 
 
 class Scenario(Struct):
@@ -234,13 +240,15 @@ def archive(shape, stores):
 class _Drawing:
     def __init__(self, shape, stores):
         self.shape, self.store_names, self.account_names = shape, stores, account_names(shape)
-        self.stores, self.accounts = Urn(stores), Urn(self.account_names)
+        self.stores = Urn(stores, [1 / (rank // shape.grids + 1) for rank in range(len(stores))])
+        self.accounts = Urn(self.account_names)
         self.chance = random.Random(shape.seed)
         self.run = secrets.token_hex(4)  # Names and ids are new in each run, whatever the seed.
 
     def datasets(self):
         popular = self._popular()
-        return popular, self._archive(self.shape.files - sum(dataset.files for dataset in popular))
+        # A packed archive cannot grow, so its size must not follow K.
+        return popular, self._archive(self.shape.files - sum(one.files for one in popular if not self.shape.packed))
 
     def scenario(self):
         shape, stores, owner = self.shape, self.store_names, self.account_names[0]
@@ -277,6 +285,7 @@ class _Drawing:
         """No run changes these, so later runs on the same cluster need not load them again."""
         shape, chance = self.shape, random.Random(0)
         naming = self._dressed(f"data.{shape.stores}.{shape.accounts}.{shape.dataset_size}.%08d.physics_Main.merge.AOD")
+        naming += PRODUCTION * shape.packed
         count = max(0, math.ceil(files / shape.dataset_size))
         patterns = [self._dataset("", shape.dataset_size, chance) for _ in range(min(count, PATTERNS))]
         return Archive(naming, count, patterns)

@@ -4,6 +4,7 @@ What depends on Kestrel's version belongs here, since `other.py` takes this file
 """
 
 import platform
+import random
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from functools import partial
@@ -12,6 +13,7 @@ from pathlib import Path
 import psycopg
 
 from benchmarks import background
+from benchmarks.at_rest import claims, dealing, files
 from benchmarks.mix.records import Run
 from benchmarks.mix.scenario import PAUPER, SCOPE, account_names, archive, draw, scope_of
 from kestrel.launcher.planning.plan import Plan
@@ -38,7 +40,7 @@ def _stores(cluster, shape):
 
 
 def add_accounts(cluster, shape):
-    quotas = dict.fromkeys(account_names(shape), "10TB") | {PAUPER: "1000B"}
+    quotas = dict.fromkeys(account_names(shape), "1PB") | {PAUPER: "1000B"}
     grid = "".join(
         f'[accounts.{name}]\nscopes = ["{scope_of(name)}"]\nquotas = {{ "*" = "{quota}" }}\n'
         for name, quota in quotas.items()
@@ -49,13 +51,21 @@ def add_accounts(cluster, shape):
 
 def fill(cluster, shape, cell, jobs=None):
     """Loads one cell's share of the files that no run changes. `prepare` then finds them there."""
-    datasets = share_of(cluster, archive(shape, _stores(cluster, shape)), cell)
-    return background.load(cluster.database_url, SCOPE, datasets, jobs=jobs, home=cell, again=True)
+    url, whole = cluster.database_url, archive(shape, _stores(cluster, shape))
+    cells, jobs = background.open_cells(url, SCOPE), jobs or background.usual_jobs()
+    if shape.packed:
+        claims.load(url, SCOPE, whole, cell, cells, jobs)
+        return files.load(url, SCOPE, whole, cell, cells, jobs)
+    datasets = whole.share(cells.index(cell), len(cells)) if cell in cells else ()
+    return background.load(url, SCOPE, datasets, jobs=jobs, home=cell, again=True)
 
 
-def share_of(cluster, whole, cell):
-    cells = background.open_cells(cluster.database_url, SCOPE)
-    return whole.share(cells.index(cell), len(cells)) if cell in cells else iter(())
+def with_homes(cluster, scenario, each):
+    """Datasets from all over the archive, about so many for each cell. Gives pairs of a cell and a dataset."""
+    cells, whole = background.open_cells(cluster.database_url, SCOPE), scenario.archive
+    for number in random.sample(range(len(whole)), min(len(whole), each * len(cells))):
+        dataset = whole.dataset(number)
+        yield dealing.home(SCOPE, dataset.name, cells) if scenario.shape.packed else cells[number % len(cells)], dataset
 
 
 def prepare(cluster, shape):
@@ -73,6 +83,10 @@ def prepare(cluster, shape):
 def _load_background(cluster, scenario):
     ends = [scenario.archive.naming % number for number in (0, len(scenario.archive))]
     if sum(row["count"] for row in cluster.sql(ARCHIVED, [SCOPE, *ends])) == len(scenario.archive):
+        new = background.load(cluster.database_url, SCOPE, scenario.fresh)
+    elif scenario.shape.packed:
+        for cell in cluster.cell_numbers:
+            fill(cluster, scenario.shape, cell)
         new = background.load(cluster.database_url, SCOPE, scenario.fresh)
     else:
         new = background.load(cluster.database_url, SCOPE, scenario.background, again=True)

@@ -11,6 +11,7 @@ import psycopg
 from msgspec import Struct
 
 from benchmarks.mix.records import ahead
+from kestrel.model.names import own_name, spelt
 
 # The trigger's time counts as the catalogue's, so it keeps the rows packed. It looks at the states of four replicas,
 # and keeps any row that has more.
@@ -52,7 +53,7 @@ class Step(Struct, frozen=True, gc=False):
 
 
 def key_of(path):
-    return path.rpartition(".")[2]
+    return f"{own.file:x}-{spelt(own.incarnation)}" if (own := own_name(path)) else ""
 
 
 def install(cluster):

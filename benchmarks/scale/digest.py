@@ -5,8 +5,10 @@ import statistics
 import time
 import timeit
 from collections import Counter, defaultdict
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from functools import partial
+from itertools import chain
 
 import psutil
 import psycopg
@@ -25,8 +27,8 @@ WAITS = """
 CENSUS = """
     SELECT (SELECT coalesce(sum(files), 0)::bigint FROM counters WHERE kind = 'content') AS files,
         (SELECT count(*) FROM rules WHERE id >> 48 = (SELECT id FROM this_cell)) AS rules,
-        (SELECT reltuples::bigint FROM pg_class WHERE oid = 'directory'::regclass) AS entries,
-        pg_total_relation_size('directory') AS directory, pg_database_size(current_database()) AS bytes"""
+        pg_total_relation_size('directory') + pg_total_relation_size('directory_runs') AS directory,
+        pg_database_size(current_database()) AS bytes"""
 _TROUBLE = re.compile(r'"level": "(?:warning|error)".*?"message": "([^"]{1,150})|((?:ERROR|FATAL|PANIC): .{1,120})')
 _PARTICULARS = re.compile(r"[\w.-]*\d[\w.-]*")
 
@@ -94,11 +96,18 @@ def footing(cluster):
     return f"The primary: a round trip takes {trip * 1e3:.1f} ms, {fenced * 1e3:.1f} if fenced; huge pages are {huge}."
 
 
+def in_all(cluster, statement):
+    """The rows of all cells, which are asked side by side."""
+    with ThreadPoolExecutor(32) as threads:
+        return list(chain(*threads.map(lambda cell: cluster.sql(statement, cell=cell), cluster.cell_numbers)))
+
+
 def census(cluster):
-    whole = sum(map(Counter, cluster.sql(CENSUS)), Counter())
+    whole = sum(map(Counter, cells := in_all(cluster, CENSUS)), Counter())
     return (
         f"The catalogue has {whole['files']:,} files and {whole['rules']:,} rules in {whole['bytes'] / 1e9:.1f} GB. "
-        f"Of that, the directory has about {whole['entries']:,} entries in {whole['directory'] / 1e9:.1f} GB."
+        f"Of that, the directory takes {whole['directory'] / 1e9:.1f} GB. "
+        f"The largest cell has {max(row['bytes'] for row in cells) / 1e9:.1f} GB."
     )
 
 

@@ -68,4 +68,4 @@ def call(address, name, content=None, patience=600):
         except OSError:
             if time.monotonic() > deadline:
                 raise
-            time.sleep(3)
+            time.sleep(1)

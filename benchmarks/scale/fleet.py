@@ -6,26 +6,28 @@
 import os
 import shutil
 import signal
+import statistics
 import tempfile
 import threading
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager, nullcontext, suppress
+from contextlib import contextmanager, suppress
 from functools import partial
 from itertools import chain
 from pathlib import Path
 
+import asyncpg
 import click
 import msgspec
 import psycopg
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from benchmarks import background
 from benchmarks.mix import clusters, machine, programs, records, staging, trace
 from benchmarks.mix.__main__ import EXISTING, FOLDER, judge_run
 from benchmarks.mix.scenario import PARTS, SCOPE, Archive, Shape
-from benchmarks.scale import digest, exchange, outage, spending, tails
+from benchmarks.scale import digest, exchange, fitness, listings, outage, sampling, spending, tails
 from benchmarks.scale.storm import Storm
 from kestrel.cli.arguments import PAIR
 from kestrel.launcher.directory import Directory
@@ -33,6 +35,7 @@ from kestrel.launcher.planning import fitting
 from kestrel.launcher.planning.deployment import deploy
 from kestrel.launcher.planning.options import sort_settings
 from kestrel.launcher.planning.plan import Plan
+from kestrel.model.errors import KestrelError
 from kestrel.runner.calm import CALM_AFTER
 from tests.support.cluster import Cluster, wait_until
 
@@ -60,10 +63,29 @@ class Fleet(msgspec.Struct):
     settings: dict[str, str] = {}  # Those that the catalogue keeps. It takes the cluster file's only when it is new.
     daemons: list[str] | None = None  # Cell 0's, if they are not on `services`.
     directories: int = 0  # The last cells hold the directory.
+    later: list[dict[str, str]] = []  # How each further run differs from the first.
+    run: int = 1
+    sample: int = 0
+
+    def runs(self):
+        yield self
+        for number, differences in enumerate(self.later, 2):
+            faults = {key: int(differences[key]) if key in differences else None for key in ("storm", "failover")}
+            sizes = {key: value for key, value in differences.items() if key not in faults}
+            if "without" in sizes:
+                sizes["without"] = sizes["without"].replace(",", " ").split()
+            yield replace(self, shape=_shape(asdict(self.shape) | sizes), run=number, **faults)
+
+    def call(self, name, content=None, patience=LONGEST_LOADING):
+        """Fetches or sends a record of this run."""
+        return exchange.call(self.exchange, f"{self.run}/{name}", content, patience)
 
     @property
     def catalogues(self):
         return [self.catalogue, *(nodes for nodes, _ in self.cells)]
+
+    def cells_led_by(self, host):
+        return [cell for cell, nodes in enumerate(self.catalogues) if nodes[0] == host]
 
     def cells_on(self, host):
         return [cell for cell, nodes in enumerate(self.catalogues) if host in nodes]
@@ -92,6 +114,16 @@ class Fleet(msgspec.Struct):
     @property
     def exchange(self):
         return f"{self.loads[0]}:{PORT}"
+
+
+def _shape(sizes):
+    if unknown := sizes.keys() - Shape.__struct_fields__:
+        raise click.UsageError(f"The mix has no {min(unknown)}.")
+    return msgspec.convert(sizes, Shape, strict=False)
+
+
+def _pairs(text):
+    return dict(map(PAIR, text.split()))
 
 
 def _hosts(name, meaning, required=True):
@@ -127,6 +159,14 @@ def main():
 @_hosts("stores", "Machines for stand-ins, which are dealt to them in turn, the busiest first.")
 @click.option("--shape", "sizes", type=PAIR, multiple=True, help="KEY=NUMBER, as in the mix's options: k=40.")
 @click.option("--without", type=click.Choice(PARTS), multiple=True, help="Leave a part of the mix out.")
+@click.option(
+    "--then",
+    "later",
+    type=_pairs,
+    multiple=True,
+    metavar="'KEY=VALUE ...'",
+    help="A further run, by how it differs from the first. The keys are those of --shape, storm, failover and without.",
+)
 @click.option("--set", "settings", type=PAIR, multiple=True, help="KEY=VALUE, for every machine.")
 @click.option("--set-on", "own", type=(str, PAIR), multiple=True, metavar="HOST,... KEY=VALUE", help="For those.")
 @click.option("--load-processes", default=4, help="On each machine of --loads.")
@@ -136,24 +176,25 @@ def main():
 @click.option("--idle", default=0, help="Seconds for which the idle cluster is watched first.")
 @click.option("--storm", type=int, help="The second of the run at which it begins.")
 @click.option("--failover", type=int, help="The second of the run at which the primary's machine is killed.")
+@click.option("--sample", default=0, help="Seconds for a part of `kestrel check`, after the last run.")
 @click.option("--failing-cell", default=0, help="The cell whose primary that is.")
 def describe(site, sizes, without, settings, own, store_processes, in_flight, **given):
     """Write SITE, a folder with all that the machines need. Write it again for another run on the same catalogue."""
     fleet = Fleet(
-        msgspec.convert(dict(sizes, without=without), Shape, strict=False),
+        _shape(dict(sizes, without=without)),
         settings=sort_settings(dict(settings))[1],
         directories=int(dict(settings).get("cells.directories", 0)),
         **given,
     )
-    if fleet.failover and [len(nodes) for nodes in fleet.catalogues[fleet.failing_cell :][:1]] != [3]:
+    failovers = [run.failover for run in fleet.runs()]
+    if any(failovers) and [len(nodes) for nodes in fleet.catalogues[fleet.failing_cell :][:1]] != [3]:
         raise click.UsageError("--failover needs a --failing-cell that has three machines.")
     site.mkdir(parents=True, exist_ok=True)
     (site / "fleet.json").write_bytes(msgspec.json.encode(fleet))
     link = f', rate = "{fleet.rate}"' if fleet.rate else ""
     # The second and the fourth are the big rule's sources.
-    counts = [
-        max(1, round(store_processes / (rank - (rank in (2, 4)) / 2))) for rank in range(1, fleet.shape.stores + 1)
-    ]
+    ranks = (number // fleet.shape.grids + 1 - (number in (1, 3)) / 2 for number in range(fleet.shape.stores))
+    counts = [max(1, round(store_processes / rank)) for rank in ranks]
     tables = (clusters.store_table(rank, in_flight, f"processes = {n}{link}") for rank, n in enumerate(counts, 1))
     (site / "grid.toml").write_text("".join(tables))
     shared = {"standin.sync": "false", "standin.synthetic": "true", "backup.to": ""} | dict(settings)
@@ -178,11 +219,18 @@ def _machine_table(fleet, host, own):
 
 
 @main.command()
+@click.argument("folder", type=EXISTING)
+def weigh(folder):
+    """Say how quick this machine and the disk of FOLDER are. Replace the worst before `join`."""
+    print(fitness.measure(folder))
+
+
+@main.command()
 @click.argument("site", type=EXISTING)
 @click.argument("host")
 @click.argument("folder", type=FOLDER)
 def join(site, host, folder):
-    """Be HOST for one run, with its data in FOLDER. The first machine of --loads prints the report.
+    """Be HOST for the runs, with its data in FOLDER. The first machine of --loads prints the report.
 
     A later run in the same FOLDER goes on with the same catalogue, and loads only what is missing.
     """
@@ -193,7 +241,8 @@ def join(site, host, folder):
         planned = home.machine(fleet.services[0] if host in fleet.loads else host)
         shutil.copytree(planned.root, folder, dirs_exist_ok=True)
         shutil.copy(home.client_config, folder)
-        for earlier in chain(*map(folder.glob, ("logs/*.log", "shared/*", "stores/*/state/log.jsonl"))):
+        shutil.rmtree(folder / "shared", ignore_errors=True)
+        for earlier in chain(*map(folder.glob, ("logs/*.log", "stores/*/state/log.jsonl"))):
             earlier.unlink()
         if host != fleet.loads[0]:
             return _follow(fleet, host, Cluster(folder))
@@ -203,10 +252,18 @@ def join(site, host, folder):
 
 def _follow(fleet, host, cluster):
     try:
-        with (own := digest.Digest()).spent.sampled():
-            _get_ready(fleet, host, cluster, own.spent)
-            played = _play(fleet, host, cluster, own)
-        _hand_in(fleet, host, cluster, own, played)
+        for run in fleet.runs():
+            with (own := digest.Digest()).spent.sampled():
+                if run is fleet:
+                    _start_and_fill(fleet, host, cluster, own.spent)
+                _get_ready(run, host, cluster)
+                played = _play(run, host, cluster, own)
+            _hand_in(run, host, cluster, own, played)
+        if fleet.sample and host not in fleet.loads:
+            whole = records.read(records.Run, cluster.dir / "run").scenario.archive
+            own = [sampling.take(cluster, cell, whole, fleet.sample) for cell in fleet.cells_led_by(host)]
+            fleet.call(f"{host}.sample", msgspec.json.encode(own))
+            fleet.call("sampled")
     except Exception as error:
         exchange.call(fleet.exchange, f"{host}.failed", repr(error).encode(), patience=10)
         raise
@@ -215,30 +272,42 @@ def _follow(fleet, host, cluster):
             cluster.stop()
 
 
-def _get_ready(fleet, host, cluster, spent):
-    hosting = host not in fleet.loads
+def _start_and_fill(fleet, host, cluster, spent):
     if host in fleet.stores and not fleet.rate:
         os.environ[programs.HOOK] = str(programs.program("store"))
-    if hosting:
+    if host not in fleet.loads:
         with spent.phase("Starting"):
             cluster.start()
-    exchange.call(fleet.exchange, f"{host}.up", b"up")
-    if first_of := [cell for cell, nodes in enumerate(fleet.catalogues) if nodes[0] == host]:
-        exchange.call(fleet.exchange, "accounts")
-        with spent.phase("Loading the archive") if fleet.part_of(host) != "directory" else nullcontext():
+    fleet.call(f"{host}.up", str(spending.stolen(spent.between(0, time.time()))).encode())
+    if first_of := fleet.cells_led_by(host):
+        fleet.call("accounts")
+        with spent.phase("Loading the archive"):
             for cell in first_of:
-                staging.fill(cluster, fleet.shape, cell, jobs=len(os.sched_getaffinity(0)))
-        exchange.call(fleet.exchange, f"{host}.filled", b"filled")
-    told = exchange.call(fleet.exchange, "outline" if hosting else "run", patience=LONGEST_LOADING)
-    (cluster.dir / "run").write_bytes(told)
+                _fill(cluster, fleet.shape, cell)
+        fleet.call(f"{host}.filled", b"filled")
+
+
+def _fill(cluster, shape, cell, tries=3):
+    """It goes on where it stopped, so one machine's bad moment need not end the run of all."""
+    try:
+        staging.fill(cluster, shape, cell, jobs=len(os.sched_getaffinity(0)))
+    except (OSError, KestrelError, psycopg.Error, asyncpg.PostgresError) as error:
+        if tries == 1:
+            raise
+        print(f"Cell {cell} goes on loading after this: {error!r}", flush=True)
+        _fill(cluster, shape, cell, tries - 1)
+
+
+def _get_ready(fleet, host, cluster):
+    (cluster.dir / "run").write_bytes(fleet.call("run" if host in fleet.loads else "outline"))
     for cell in fleet.cells_on(host):
         _checkpoint(cluster, host, cell)
-    exchange.call(fleet.exchange, f"{host}.ready", b"ready")
+    fleet.call(f"{host}.ready", b"ready")
 
 
 def _play(fleet, host, cluster, own):
     told, hosting, window = cluster.dir / "run", host not in fleet.loads, fleet.shape.window
-    start = float(exchange.call(fleet.exchange, "start")) + exchange.ahead_of(fleet.exchange)
+    start = float(fleet.call("start")) + exchange.ahead_of(fleet.exchange)
     if hosting and fleet.idle:
         time.sleep(CALM_AFTER)
         own.time_idleness(cluster, fleet.idle)
@@ -251,7 +320,7 @@ def _play(fleet, host, cluster, own):
         if fleet.failover and fleet.failing_cell in fleet.cells_on(host):
             kill = partial(_kill_if_primary, fleet.failing_cell)
             sidelines.append(threads.submit(_at, start + fleet.failover, kill, cluster))
-        await_loads = partial(exchange.call, fleet.exchange, "quiet") if host in fleet.stores else lambda: None
+        await_loads = partial(fleet.call, "quiet") if host in fleet.stores else lambda: None
         played = machine.play(told, start, cluster.directory if hosting else None, parts, len(all_parts), await_loads)
         for each in sidelines:
             each.result()
@@ -268,10 +337,10 @@ def _mark_phases(spent, start, window):
 def _hand_in(fleet, host, cluster, own, played):
     own.read_logs(cluster)
     records.save(played, cluster.dir / "record")
-    exchange.call(fleet.exchange, f"{host}.digest", msgspec.json.encode(own))
-    exchange.call(fleet.exchange, f"{host}.machine", (cluster.dir / "record").read_bytes())
+    fleet.call(f"{host}.digest", msgspec.json.encode(own))
+    fleet.call(f"{host}.machine", (cluster.dir / "record").read_bytes())
     if host not in fleet.loads:
-        exchange.call(fleet.exchange, "judged", patience=LONGEST_LOADING)
+        fleet.call("judged")
 
 
 def _checkpoint(cluster, host, cell):
@@ -296,9 +365,34 @@ def _kill_if_primary(cell, cluster):
 
 
 def _lead(fleet, cluster):
-    (shared := cluster.dir / "shared").mkdir(exist_ok=True)
-    exchange.serve(shared, fleet.exchange)
-    _await_all(fleet.hosts, shared, "up", 400)
+    runs = {cluster.dir / "shared" / str(run.run): run for run in fleet.runs()}
+    for shared in runs:
+        shared.mkdir(parents=True)
+    exchange.serve(cluster.dir / "shared", fleet.exchange)
+    _lead_loading(fleet, cluster, next(iter(runs)))
+    held = [_lead_run(run, cluster, shared) for shared, run in runs.items()]
+    return (not fleet.sample or _lead_sampling(fleet, next(iter(runs)))) and all(held)
+
+
+def _lead_sampling(fleet, shared):
+    try:
+        _await_all(hosts := {nodes[0] for nodes in fleet.catalogues}, shared, "sample", fleet.sample + 600)
+        samples = (
+            msgspec.json.decode((shared / f"{at}.sample").read_bytes(), type=list[sampling.Sample]) for at in hosts
+        )
+        print(*sampling.report(found := [*chain(*samples)]), sep="\n", flush=True)
+        return not any(one.breaches for one in found)
+    finally:
+        exchange.publish(shared / "sampled", b"sampled")
+        time.sleep(4)
+
+
+def _lead_loading(fleet, cluster, shared):
+    with _timed("Starting"):
+        _await_all(fleet.hosts, shared, "up", 400)
+    stolen = {host: float((shared / f"{host}.up").read_bytes()) for host in fleet.hosts}
+    worst = (f"{host} {stolen[host]:.0%}" for host in sorted(stolen, key=stolen.get, reverse=True)[:20])
+    print(f"Meanwhile the machines lost {statistics.mean(stolen.values()):.1%} to their hosts. Most:", ", ".join(worst))
     if fleet.settings:
         cluster.client.put("/v1/settings", fleet.settings)
     print("Settings:", *(f"{key}={value}" for key, value in staging.unusual_settings(cluster).items()), flush=True)
@@ -308,7 +402,15 @@ def _lead(fleet, cluster):
         background.open_cells(cluster.database_url, SCOPE)
     with _timed("Loading the archive"):
         exchange.publish(shared / "accounts", b"accounts")
-        _await_all({nodes[0] for nodes in fleet.catalogues}, shared, "filled", LONGEST_LOADING)
+        firsts = [nodes[0] for nodes in fleet.catalogues]
+        while absent := _await(firsts, shared, "filled", 120):
+            print(f"{len(absent)} machines are loading, such as {' '.join(absent[:8])}.", flush=True)
+            with suppress(psycopg.OperationalError):  # A cell may be too busy to answer.
+                print(digest.census(cluster), flush=True)
+
+
+def _lead_run(fleet, cluster, shared):
+    print(f"\nRun {fleet.run}, at K = {fleet.shape.k:g}.", flush=True)
     with _timed("Finishing earlier runs' work"):
         _await_calm(cluster)
     with _timed("Loading this run's background"):
@@ -318,8 +420,8 @@ def _lead(fleet, cluster):
         trace.install(cluster)
     scenario, window = run.scenario, fleet.shape.window
     storm = fleet.storm and Storm(cluster, scenario)
-    at_rest = tails.targets(cluster, scenario.archive)
-    bare = replace(scenario, archive=Archive("", 0, []), popular=[], rules=[], streams=[])
+    at_rest = list(staging.with_homes(cluster, scenario, each=500))
+    bare = replace(scenario, archive=Archive(scenario.archive.naming, 0, []), popular=[], rules=[], streams=[])
     outline = replace(run, tokens={}, scenario=bare)
     for name, record in (("run", run), ("outline", outline)):
         with tempfile.NamedTemporaryFile() as file:
@@ -333,7 +435,7 @@ def _lead(fleet, cluster):
         probes = threads.submit(tails.probe, cluster.profile, at_rest, start + window.start, start + window.stop)
         raging = storm and threads.submit(storm.rage, start, fleet.storm)
         gap = fleet.failover and threads.submit(
-            outage.gap, cluster, scenario, fleet.failing_cell, start + fleet.failover
+            outage.gap, cluster, at_rest, fleet.failing_cell, start + fleet.failover
         )
         sampled = sorted({0, min(1, len(fleet.cells)), len(fleet.cells)})
         waits = threads.map(partial(digest.waits, cluster, start + window.start, start + window.stop), sampled)
@@ -354,6 +456,8 @@ def _lead(fleet, cluster):
         if gap:
             print(gap.result(), end="\n\n")
         met = judge_run(cluster, scenario, list(machines.values()), timeline=True)
+        if fleet.run == 1:
+            print(*listings.report(cluster.client, scenario), sep="\n", flush=True)
         if storm:
             raging.result()
             print(verdict := storm.verdict(machines.values()))
@@ -373,7 +477,7 @@ def _timed(what):
 
 def _await_calm(cluster):
     def left():
-        return sum((Counter(row) for row in cluster.sql(LEFT_OVER)), Counter())
+        return sum((Counter(row) for row in digest.in_all(cluster, LEFT_OVER)), Counter())
 
     with suppress(AssertionError):
         wait_until(lambda: not left(), 180, every=2)
@@ -381,15 +485,21 @@ def _await_calm(cluster):
         print(f"Earlier runs have left {still['rules']:,} rules, and overdue work on {still['files']:,} files.")
 
 
-def _await_all(hosts, shared, suffix, seconds):
+def _await(hosts, shared, suffix, seconds):
+    """Returns those that are still missing."""
+
     def missing():
-        for failure in shared.glob("*.failed"):
+        for failure in shared.parent.glob("*.failed"):
             raise click.ClickException(f"{failure.stem} failed: {failure.read_text()}")
         return [host for host in hosts if not (shared / f"{host}.{suffix}").exists()]
 
     with suppress(AssertionError):
         wait_until(lambda: not missing(), seconds, every=1)
-    if absent := missing():
+    return missing()
+
+
+def _await_all(hosts, shared, suffix, seconds):
+    if absent := _await(hosts, shared, suffix, seconds):
         raise click.ClickException(f"{len(absent)} machines sent no {suffix!r}: {' '.join(absent[:20])}")
 
 

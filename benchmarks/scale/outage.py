@@ -5,7 +5,6 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from itertools import pairwise
 
-from benchmarks.mix import staging
 from benchmarks.mix.scenario import SCOPE
 from kestrel.client import Client
 from kestrel.model.errors import KestrelError
@@ -13,9 +12,9 @@ from kestrel.model.errors import KestrelError
 EVERY, BEFORE, AFTER = 0.1, 5, 50  # Seconds.
 
 
-def gap(cluster, scenario, cell, killed_at):
+def gap(cluster, datasets, cell, killed_at):
     """A look-up is answered only after a commit has reached the standby, so the gap holds for writes too."""
-    if not (dataset := next(staging.share_of(cluster, scenario.archive, cell), None)):
+    if not (dataset := next((one for home, one in datasets if home == cell), None)):
         return f"Cell {cell} has no files by which to time its gap."
     idle, answers, profile = [], [], cluster.profile
 

@@ -88,6 +88,10 @@ def cores_of(spent):
     return sum(spent[kind] for kind in KINDS)
 
 
+def stolen(spent):
+    return spent["stolen"] / (cores_of(spent) or 1)
+
+
 def shares(spent):
     whole = cores_of(spent) or 1
     kinds = ", ".join(f"{kind} {spent[kind] / whole:.1%}" for kind in KINDS)

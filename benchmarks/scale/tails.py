@@ -7,20 +7,18 @@ from collections import Counter, defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from functools import partial
-from itertools import chain, islice
+from itertools import chain
 from typing import NamedTuple
 from urllib.parse import urlsplit
 
 from msgspec.structs import replace
 
-from benchmarks.mix import staging
 from benchmarks.mix.scenario import SCOPE
 from benchmarks.scale.spending import cores_of
 from kestrel.client import Client
 from kestrel.model.errors import KestrelError
 
 EVERY = 0.05  # Seconds, on average, between those that one API machine is sent.
-DATASETS = 2000  # Of each cell.
 
 
 class Probe(NamedTuple):
@@ -28,12 +26,6 @@ class Probe(NamedTuple):
     at: float
     api: str
     cell: int
-
-
-def targets(cluster, archive):
-    """Some of the archive's datasets, each with its cell."""
-    shares = ((cell, staging.share_of(cluster, archive, cell)) for cell in cluster.cell_numbers)
-    return [(cell, dataset) for cell, share in shares for dataset in islice(share, DATASETS)]
 
 
 def probe(profile, datasets, since, until):

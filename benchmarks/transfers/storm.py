@@ -105,7 +105,7 @@ def _outage(cluster, mode, seconds):
         began = time.time()
         wait_until(lambda: cluster.sql("SELECT FROM stores WHERE name = %s AND sickness <> ''", [VICTIM]))
         tripped, before = time.time(), unanswered(state)
-        time.sleep(began + seconds - time.time())
+        time.sleep(max(0, began + seconds - time.time()))
         return Outage(mode, queued, began, tripped, time.time(), unanswered(state) - before)
 
 

@@ -9,6 +9,7 @@
 **Cause:** A hanging copy kept its slot for 30 s or more, so all slots filled with them. Their failures then halved the link's window, and counted towards the breakers.
 
 **Fix:** A copy that has moved no byte for 7 s is put off if others wait for its slot, and a later one on its link has come through or those that wait have failed less often. Each try has twice as long, since the pool may only be busy.
+That first [gave up copies in a store's queue](queued-copies-taken-for-hanging.md).
 A failure at a store with pools is held against the file alone, if the store then serves the last file that came from it and not this one.
 
 With 2,000 files and default settings, all 1,803 sound ones then arrived in 25 s, against 1,477 in 90 s. That was one run of each, side by side on a busy machine.

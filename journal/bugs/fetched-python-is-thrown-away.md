@@ -9,3 +9,5 @@
 **Fix.** That process leaves without shutting Python down.
 
 **Test.** `tests/unit/test_make_venv.py`.
+
+**The same in `kestrel binaries`.** It too ends straight after Rattler's work, though three real runs did not abort. So Rattler now runs in a process of its own for every caller. `tests/launcher/test_binaries.py` forces the abort.

@@ -1,6 +1,6 @@
 # A replaced Rucio job is refused if its right bytes were cleaned up first
 
-**Known issue (broken promise).** At a nearly full store, a `rucio upload` whose place a second job has taken fails if its bytes are cleaned up before it claims them, although the file is saved.
+**Known issue (broken promise).** At a nearly full store, a `rucio upload` whose place a second job has taken fails if its bytes are cleaned up before it reports them, although the file is saved.
 
 **Open.**
 

@@ -11,3 +11,7 @@
 **Cost.** If the primary could hand over and does not, as when its watchdog is kept down, the clone begins after 30 minutes.
 
 **Test.** The same test with `late`, in `tests/launcher/test_sick_node.py`. It keeps the primary's watchdog down until both standbys have been stranded for 30 s.
+
+**What that left.** Both only looked, and then acted. If the other standby returned just after the last of those 30 looks, the primary could still name a disk that was about to go.
+Now a standby first announces its clone in etcd, and that fails once a successor is named. A successor is named only if no announcement stands, or has come since the primary looked.
+The standby withdraws it after ten more looks at which its Patroni answered, or its server was down. `test_no_disk_is_removed_beneath_a_hand_over_whichever_is_decided_first` forces both orders.

@@ -1,6 +1,6 @@
 # Early writes that were never registered stayed, with no payer
 
-**Known issue (broken promise).** With several cells, each counts only its own [unregistered writes](../../docs/rucio.md#unregistered-writes). So an account can leave its whole quota of them once in every cell. `kestrel unregistered` lists and deletes those of all cells.
+**Fixed.**
 
 **Found by** a reading of [the fix for `--no-register`](no-register-upload-succeeds-and-is-deleted.md), by a model.
 
@@ -14,7 +14,7 @@
 
 **Cost.** Killed jobs use up an account's room for that client until it deletes their writes, or the audit does. They stop no rule and no `kestrel upload`.
 
-**Still open.** A name's cell judges its write, and has only its own records. Asking the others at each write was built, and taken out: a usual charge asks no other cell, so that a slow one holds up no upload.
-A fix would charge these bytes to the cell's allowance, which rules and `kestrel upload` would then feel too.
+**With several cells,** a name's cell judged its write by its own records alone, so an account could leave its whole quota once in every cell. Asking the others at each write was built, and taken out: a usual charge asks no other cell, so that a slow one holds up no upload.
+Charging these bytes to the cell's allowance would have let them stop rules and `kestrel upload` too. Now each steward trades its cell's sums with cell 0 every 5 s. The sizes are measured in the background anyway, so that adds to a delay which was there. An absent cell's last word stands.
 
-**Test.** `test_writes_that_are_never_registered_do_not_pile_up_beyond_the_quota`. `test_unregistered_writes_in_one_cell_stop_further_ones_in_another` is an expected failure.
+**Test.** `test_writes_that_are_never_registered_do_not_pile_up_beyond_the_quota`, and `test_unregistered_writes_in_one_cell_stop_further_ones_in_another`. The second demanded the refusal at once, and now lets the stewards take a round first. [It is as strict as the promise](../second-readings/late-fixes.md#unregistered-writes).

@@ -1,6 +1,6 @@
 # Earlier fault runs
 
-[The last round](../../docs/performance/faults.md) supersedes these. The newest come first.
+[The last round](../figures/faults.md) supersedes these. The newest come first.
 
 ## Runs in which writes stalled
 
@@ -200,7 +200,7 @@ undeleted, before a task that was cancelled ahead of its first step was made to 
 
 ## On 40 VMs, at `52d693f`
 
-Five deployments of commit `52d693f` ran at once on 40 VMs, by [these steps](../../docs/promises.md#on-separate-machines), with 640 s of faults.
+Five deployments of commit `52d693f` ran at once on 40 VMs, by [these steps](../../docs/testing.md#on-separate-machines), with 640 s of faults.
 A VM had 4 cores, or 2 for the look-up API. Round trips to and between the stores' sites were set to 20 to 140 ms. Wrong clocks
 were real. Partitions and power losses came from outside the VMs, and hit all five deployments together. Each run was made once.
 
@@ -326,7 +326,7 @@ four old disks, and no empty one. The longest time with no acknowledged write wa
 
 ## On 14 VMs
 
-Two deployments ran at once on 14 VMs, by [these steps](../../docs/promises.md#on-separate-machines), for 520 s. Each VM had 8 cores,
+Two deployments ran at once on 14 VMs, by [these steps](../../docs/testing.md#on-separate-machines), for 520 s. Each VM had 8 cores,
 except the second deployment's two service machines, which had one. Round trips between sites were set to 20 to 200 ms.
 Each deployment's look-up API shared a VM with the other's stores. Partitions, power losses and replacements came from
 outside the VMs, and wrong clocks were real. Each run was made once.
@@ -393,7 +393,7 @@ what they did find, and each change to the checker.
 
 ## Five deployments at c06ab7c
 
-Five deployments of commit `c06ab7c` ran at once on 40 VMs, by [these steps](../../docs/promises.md#on-separate-machines), with 540 s of faults.
+Five deployments of commit `c06ab7c` ran at once on 40 VMs, by [these steps](../../docs/testing.md#on-separate-machines), with 540 s of faults.
 A VM had 4 cores, 3 at a site, or 2 for the look-up API. Round trips to and between the stores' sites were set to 20 to 100 ms. Wrong clocks
 were real. Partitions and power losses came from outside the VMs, and hit all five deployments together. Each seed was new, and was run once.
 
@@ -433,7 +433,7 @@ with 69 and 65 faults and no breach.
 
 ## On 40 VMs, at version 0.2
 
-Five deployments ran at once on 40 VMs, by [these steps](../../docs/promises.md#on-separate-machines), with about 335 s of faults. Three had `backup.to` set.
+Five deployments ran at once on 40 VMs, by [these steps](../../docs/testing.md#on-separate-machines), with about 335 s of faults. Three had `backup.to` set.
 Partitions and power losses came from outside the VMs. Each seed was new, and was run once.
 
 | Commit | Seeds | Faults | Calls | Result |

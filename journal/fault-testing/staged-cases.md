@@ -4,7 +4,7 @@
 and never put two catalogue machines in different states. Its rot was always reported, on disk, and its drains met no rebalance or link.
 
 **The choice.** Adding kinds to the menus would change every seed's schedule, and chance would still seldom give five steps in order.
-So a [case](../../docs/promises.md#staged-cases) has a fixed script in place of the drawn faults, under the same load and checker.
+So a [case](../../docs/testing.md#staged-cases) has a fixed script in place of the drawn faults, under the same load and checker.
 A case sees only the order that was scripted: drawn faults are not mixed in.
 
 ## Outcomes

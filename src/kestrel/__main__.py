@@ -3,6 +3,7 @@
 from kestrel.cli import cli
 
 cli.borrow("kestrel.launcher.commands.cluster", "up", "down", "ps", "fault", "run")
+cli.borrow("kestrel.launcher.commands.upkeep", "update-postgres")
 cli.borrow("kestrel.launcher.commands.upkeep", "deploy", "binaries", "restart", "stop", "start", "migrate", "upgrade")
 cli.borrow("kestrel.launcher.commands.switch_over", "switch-over")
 cli.borrow("kestrel.launcher.commands.take_over", "take-over")

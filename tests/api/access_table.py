@@ -3,6 +3,8 @@
 Path parameters are filled in from `w`. A function gives the body, or a pair of the body and the query.
 """
 
+from tests.support.stored import rglob_at
+
 
 def named(name):
     return {"scope": "mei", "name": name}
@@ -14,7 +16,7 @@ def at_store(w, store="B"):
 
 def lost(w):
     for store in "AB":
-        next(w.cluster.store_root(store).rglob(f"{w.file}.*")).unlink()
+        rglob_at(w.cluster.store_root(store), f"{w.file}.*")[0].unlink()
         w.cluster.client.post(f"/v1/audit/{store}/declare-lost", {"names": [f"mei:{w.file}"], "reason": "a test"})
     return f"mei:{w.file}"
 
@@ -25,7 +27,19 @@ def lying(w):
     return {"did": f"mei:{w.unused}", "path": w.unused, "bytes": 1, "adler32": "00620062"}
 
 
+def carousel_of(w):
+    return {"did": f"mei:{w.name}", "store": "B", "disk": 100, "account": "mei"}
+
+
+def turning(w, body=None):
+    w["carousel"] = w.cluster.client.post("/v1/carousels", carousel_of(w))["id"]
+    return body
+
+
 OWNER_CALLS = {
+    "POST /v1/carousels": carousel_of,
+    "POST /v1/carousels/{carousel}/free": lambda w: turning(w, {"datasets": [f"mei:{w.name}"], "skip": True}),
+    "DELETE /v1/carousels/{carousel}": turning,
     "POST /v1/registrations": lambda w: {"store": "A", "files": [lying(w)]},
     "POST /v1/lost/write-off": lambda w: {"dids": [lost(w)]},
     "POST /dids/{scope}/{name}/meta/{key}": lambda w: {"value": "red"},
@@ -73,6 +87,12 @@ OWNER_CALLS = {
     "DELETE /replicas": lambda w: {"rse": "B", "files": [named(w.file)]},
     "POST /rules": lambda w: {"dids": [named(w.name)], "copies": 1, "rse_expression": "B", "account": "mei"},
     "POST /v1/rules": lambda w: {"rules": [{"did": f"mei:{w.name}", "where": "B", "account": "mei"}]},
+    "POST /lifetime_exceptions": lambda w: {
+        "dids": [named(w.name)],
+        "account": "mei",
+        "comments": "a test",
+        "expires_at": "2099-01-01",
+    },
     "DELETE /rules/{rule_id}": lambda w: None,
 }
 

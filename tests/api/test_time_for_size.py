@@ -3,17 +3,19 @@
 from kestrel.catalogue.db import connections, database
 from tests.catalogue import conftest
 from tests.support.api import running_api
+from tests.support.cluster import Cluster
 
 rig = conftest.rig
 
-# Each rule is refused, with the time that its transaction has in the cells.
+# Each rule is refused, with the time that its transaction has in the cells, and for how long it may be idle.
 TELLING = """
 from kestrel.catalogue.policy import rules
 from kestrel.model.errors import InvalidObject
 
 async def add(tx, requests, **options):
     limits = {await one.value("SHOW transaction_timeout") for one in await tx.everywhere()}
-    return [InvalidObject(f"<{' '.join(limits)}>")] * len(requests)
+    idle = {await one.value("SHOW idle_in_transaction_session_timeout") for one in await tx.everywhere()}
+    return [InvalidObject(f"<{' '.join(limits)}> idle <{' '.join(idle)}>")] * len(requests)
 
 rules.add = add
 """
@@ -21,7 +23,8 @@ rules.add = add
 
 def test_a_write_has_more_time_in_each_cell_the_more_it_names_and_the_next_has_the_usual(catalogue_url, tmp_path):
     with running_api(catalogue_url, tmp_path, TELLING) as root:
-        for size, limit in (25_000, "<2min>"), (3000, "<40s>"), (1, "<20s>"):
+        for size, whole, idle in (25_000, "2min", "18s"), (3000, "40s", "6s"), (1, "20s", "3s"):
+            limit = f"<{whole}> idle <{idle if Cluster.cells == 1 else whole}>"  # A cell waits for the others' work.
             body = {"rules": [{"did": "s:f", "where": "A"}] * size, "dry_run": True}
             assert limit in str(root.ok("POST", "/v1/rules", body, headers={"Prefer": "wait"})[0]["error"])
 

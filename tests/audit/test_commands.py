@@ -8,6 +8,7 @@ import pytest
 
 from kestrel.client import Client
 from kestrel.model.errors import ServiceUnavailable
+from tests.support.stored import name_first
 
 CLUSTER = {"settings": {"audit.grace": "1s", "audit.every": "never"}}
 
@@ -33,7 +34,7 @@ def audit_of(cluster, store):
 
 def test_two_dumps_repair_the_lost_and_remove_the_dark_though_the_auditor_is_killed(cluster, tmp_path):
     upload(cluster, tmp_path, "run", "LYON_DISK", "TOKYO_DISK")
-    min(cluster.store_files("LYON_DISK"), key=lambda path: path.name).unlink()
+    min(cluster.store_files("LYON_DISK"), key=name_first).unlink()
     (stray := cluster.store_root("LYON_DISK") / "stray").write_text("junk")
     assert submit(cluster, tmp_path, "LYON_DISK", "--wait")["missing"] == 1
     cluster.wait_until(lambda: audit_of(cluster, "LYON_DISK")["losses"] == {"repaired": 1})
@@ -49,7 +50,7 @@ def test_two_dumps_repair_the_lost_and_remove_the_dark_though_the_auditor_is_kil
 
 def test_dumps_are_collected_from_the_store(cluster, tmp_path):
     upload(cluster, tmp_path, "sole", "MUMBAI_DISK")
-    min(cluster.store_files("MUMBAI_DISK"), key=lambda path: path.name).unlink()
+    min(cluster.store_files("MUMBAI_DISK"), key=name_first).unlink()
     cluster.cli("settings", "set", "audit.every=1s")
     cluster.wait_until(lambda: audit_of(cluster, "MUMBAI_DISK")["losses"] == {"lost": 1})
     cluster.cli("settings", "set", "audit.every=never")
@@ -77,7 +78,7 @@ def test_the_newest_dated_dump_is_the_one_collected(cluster):
 def test_a_dry_run_lists_the_sole_copies_of_a_dead_store(cluster, tmp_path):
     upload(cluster, tmp_path, "alone", "SAOPAULO_DISK")
     upload(cluster, tmp_path, "twice", "SAOPAULO_DISK", "GENEVA_DISK")
-    paths = [path for path in cluster.store_files("SAOPAULO_DISK") if path.name.startswith(("alone0", "twice0"))]
+    paths = [path for path in cluster.store_files("SAOPAULO_DISK") if name_first(path).startswith(("alone0", "twice0"))]
     (tmp_path / "list").write_text(f"{paths[0]}\r\n\r\n{paths[1]}\r\ndemo:alone1\r\ndemo:never\r\n")
     declare = ("audit", "declare-lost", "SAOPAULO_DISK")
     assert "names no file" in cluster.cli(*declare, "--from-file", "-", input="\n", check=False).stderr

@@ -12,10 +12,11 @@ from kestrel.catalogue.grid import stores
 from kestrel.catalogue.lifecycle import reports
 from kestrel.daemons import reaper
 from kestrel.launcher.database import unmarked_stores
+from kestrel.model.errors import UnsupportedOperation
 from kestrel.model.grid_file import StoreEntry
 from kestrel.model.names import is_own_path, moved_to, new_path, sealed
 from kestrel.model.stores import Store, StoreKind
-from tests.support.rig import did
+from tests.support.rig import did, eventually
 from tests.support.trust import Doubts
 
 DATA = b"calibration 2025"
@@ -135,6 +136,39 @@ async def test_a_dark_file_that_stays_can_still_be_registered(rig, audit):
     await audit.twice("A")
     await audit.register("f", "A", "out/job17", DATA)
     assert (await rig.file("f")).available
+
+
+async def unlisted_at_a(rig, audit):
+    await Doubts(rig).change("A", exclusive=False)
+    rig.sites["A"].plant("calib/f", DATA)
+    await audit.register("f", "A", "calib/f", DATA)
+    await rig.upload("f", "B", DATA)
+    await rig.add_rule("f", "B")
+    await rig.evaluate()
+    await reap(rig, "f", "A")
+    assert [replica.store for replica in (await rig.file("f")).replicas] == [rig.store("B").id]
+
+
+@pytest.mark.xfail(raises=UnsupportedOperation, strict=True, reason="unlisted-path-cannot-be-registered-again")
+async def test_a_copy_that_was_only_unlisted_can_be_registered_again(rig, audit):
+    await unlisted_at_a(rig, audit)
+    assert await audit.register("f", "A", "calib/f", DATA)
+
+
+async def test_a_lost_file_comes_back_from_a_copy_that_was_only_unlisted(rig, audit):
+    async def back():
+        return (await rig.file("f")).verified(rig.store("B").id)
+
+    await unlisted_at_a(rig, audit)
+    rig.on_disk("f")["B"].unlink()
+    await audit.age_replicas()
+    await audit.submit("B")
+    async with rig.running():
+        await audit.until_losses("B", lost=1)
+    await audit.twice("A")
+    async with rig.running():
+        await eventually(back)
+    assert rig.on_disk("f")["B"].read_bytes() == DATA
 
 
 @pytest.mark.parametrize("name", ["f", "a/b.root", "n" * 250])

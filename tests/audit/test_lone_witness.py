@@ -13,10 +13,10 @@ from kestrel.decisions.deletion import sparing
 from kestrel.decisions.files import transitions
 from kestrel.model.files import ReplicaState
 from kestrel.model.tasks import Later
+from kestrel.runner import reading_slots
 from kestrel.standin.faults import set_fault
 from kestrel.standin.log import read_log
 from kestrel.storage.errors import Failure, StorageError
-from kestrel.verification import scratch
 from tests.support.rig import did, eventually
 from tests.support.trust import Doubts
 from tests.support.watching import each_request
@@ -132,7 +132,7 @@ async def test_a_witness_at_a_store_that_never_deletes_is_read_without_a_copy(ri
 
 
 async def test_readings_at_a_hung_store_are_bounded_and_hold_up_no_others(rig, doubts, monkeypatch):
-    monkeypatch.setattr(scratch, "IN_HAND_A_READING", 1 / 200)
+    monkeypatch.setattr(reading_slots, "IN_HAND_A_READING", 1 / 200)
     first, second = [await doubts.leave_spare(name, "A", keep="B", data=LARGE) for name in "fg"]
     other = await doubts.leave_spare("h", "A", keep="C", data=LARGE)
     set_fault(rig.sites["B"].state, "hang")
@@ -154,7 +154,7 @@ async def test_readings_at_a_hung_store_are_bounded_and_hold_up_no_others(rig, d
 
 async def test_a_copy_that_must_stay_keeps_no_other_of_its_task_from_being_read(rig, doubts, monkeypatch):
     """A task's files begin together, and in the same order at each try."""
-    monkeypatch.setattr(scratch, "IN_HAND_A_READING", 1 / 200)
+    monkeypatch.setattr(reading_slots, "IN_HAND_A_READING", 1 / 200)
     for name in "fg":
         for store in "AB":
             await rig.upload(name, store, LARGE)
@@ -245,3 +245,14 @@ async def test_a_reading_from_before_a_deletion_counts_only_if_it_went_on_long_a
     transitions.note_reading(file, witness, rig.store("B"), began)
     queued = began + timedelta(seconds=1)
     assert sparing.read_lately(file, file.still(witness), doomed, queued, rig.db.grid) == counts
+
+
+async def test_a_reading_since_the_deletion_was_queued_counts_for_three_minutes(rig, doubts):
+    file = await doubts.leave_spare("f", "A", keep="B", data=LARGE)
+    doomed, witness = (file.at(rig.store(name).id, ReplicaState.AVAILABLE)[0] for name in "AB")
+    queued = file.seen_at
+    file.seen_at = read_at = queued + timedelta(hours=1)
+    transitions.note_reading(file, witness, rig.store("B"), read_at)
+    for minutes, counts in (2, True), (4, False):
+        file.seen_at = read_at + timedelta(minutes=minutes)
+        assert sparing.read_lately(file, file.still(witness), doomed, queued, rig.db.grid) == counts

@@ -22,6 +22,7 @@ from kestrel.storage.webdav import lists
 from kestrel.verification import markers, nesting, overlaps, proofs
 from tests.support.rig import eventually
 from tests.support.rule_steps import change_store, locked_at, sql
+from tests.support.stored import rglob_at
 
 
 @pytest.fixture(autouse=True)
@@ -161,7 +162,7 @@ async def test_a_locked_copy_that_is_dark_at_a_store_around_its_own_stays(rig, a
     await audit.twice("A")
     assert list((await audit.dark()).values()) == ["held"]
     await reap(rig, "A")
-    assert list(rig.sites["A"].root.rglob("f.*"))
+    assert rglob_at(rig.sites["A"].root, "f.*")
 
 
 async def test_so_does_a_sole_copy_whose_path_does_not_name_its_file(rig, audit):
@@ -562,7 +563,7 @@ async def test_a_second_name_is_read_and_can_be_drained(rig, audit):
 
     async with rig.running():
         await eventually(emptied)
-    assert [path.read_bytes() for path in rig.sites["A"].root.rglob("theirs.*")] == [b"old door"]
+    assert [path.read_bytes() for path in rglob_at(rig.sites["A"].root, "theirs.*")] == [b"old door"]
     assert rig.on_disk("f").keys() == {"C"}
 
 

@@ -1,11 +1,17 @@
 """The bulk loader leaves a catalogue that Kestrel could have written itself."""
 
+import asyncio
 from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+from hashlib import md5
+from operator import itemgetter
 
 import pytest
 
 from benchmarks import background
+from benchmarks.at_rest import claims, dealing, files
 from benchmarks.background import Dataset
+from benchmarks.mix.scenario import Archive
 from kestrel.catalogue.cells.sides import DECLARED
 from kestrel.model.cells import home_of
 from kestrel.model.directory import holder_of, key_of
@@ -20,6 +26,7 @@ PASSING = {
     "traffic_batches",
     "traffic_days",
     "stored_elsewhere",
+    "resized",
     "tasks",
     "tries",
 }  # Work and its traces.
@@ -104,3 +111,53 @@ def test_a_dataset_whose_key_another_cell_has_is_born_there_and_only_once(start_
     assert [home_of(each.id) for each in loaded] == [1, 2]
     assert not background.load(cluster.database_url, "old", datasets, home=1, again=True)
     assert len([*cluster.client.replicas("old:twin")]) == 3
+
+
+ARCHIVE = Archive(
+    "set.%08d.p5855", 9, [Dataset("", 530, ("GENEVA_DISK", "LYON_DISK")), Dataset("", 530, ("TOKYO_DISK",))]
+)
+PACK_ALL = "SELECT pack_files(ARRAY(SELECT file FROM file_states), 'infinity')"
+# As the packer's rows, but for ids, moments, incarnations, GUIDs, and the MD5s that the loose loader leaves out.
+PACKED = """
+    SELECT name, bytes, adler32, owner, kind, state, keeper, inherited, substr(guid::text, 15, 1) AS version,
+        (SELECT count(*) FROM unnest(packed_with_guid(guid)) found WHERE found = d.id) AS by_guid,
+        (SELECT (noted, counted)::text FROM state_of(d.id)) AS state,
+        ARRAY(SELECT (store, state, greatest(verified_at, read_at) - created_at < '1 day', keep_until)::text
+            FROM state_of(d.id) s, unpacked_replicas(s.replicas)) AS replicas,
+        ARRAY(SELECT (store, account, leaving)::text FROM state_of(d.id) s, unpacked_locks(s.locks)) AS locks,
+        ARRAY(SELECT list::text || (joined[array_position(files, d.id)] IS NULL) FROM file_runs
+            WHERE d.id = ANY(files) ORDER BY list) AS lists
+    FROM all_dids d WHERE scope = %s AND kind = 'file' AND name LIKE '%%7' ORDER BY name"""
+
+
+def test_a_packed_archive_is_what_the_packer_makes_of_a_loose_one(start_cluster):
+    settings = {"cells.directories": 2, "scrub.every": "never", "files.pack_after": "never"}
+    cluster, cells = start_cluster(CLUSTER["settings"] | settings, cells=3), [1, 2]
+    background.open_cells(url := cluster.database_url, "bulk")
+    with ThreadPoolExecutor(4) as threads:
+        for _ in range(2):  # A repeat adds nothing.
+            loads = [(files.load, cell) for cell in cells] + [(claims.load, cell) for cell in (3, 4)]
+            list(threads.map(lambda each: each[0](url, "bulk", ARCHIVE, each[1], cells, 1), loads))
+    assert not cluster.sql("SELECT FROM file_states UNION ALL SELECT FROM contents UNION ALL SELECT FROM directory")
+    assert {(cell, *row.values()) for cell in range(5) for row in cluster.sql("TABLE all_claims", cell=cell)} == {
+        (holder_of(key, [3, 4]), key, dealing.home("bulk", one.name, cells))
+        for one in ARCHIVE
+        for key in (key_of(Did("bulk", name)) for name in (one.name, *map(one.file, range(one.files))))
+    }
+    background.load(url, "twin", ARCHIVE, jobs=1)
+    assert sum(cluster.sql(PACK_ALL, cell=cell)[0]["pack_files"] for cell in cells) == 9 * 530
+    bulk, twin = (sorted(cluster.sql(PACKED, [scope]), key=itemgetter("name")) for scope in ("bulk", "twin"))
+    assert bulk == twin
+    assert len(bulk) == 9 * 53
+    cluster.check()
+    assert len([*cluster.client.replicas(f"bulk:{ARCHIVE.dataset(4).name}")]) == 530
+    [stored] = cluster.sql(
+        "SELECT md5 FROM all_dids WHERE scope = 'bulk' AND name = %s", [name := ARCHIVE.dataset(4).file(9)]
+    )
+    assert stored["md5"] == md5(synthetic.content(name)).digest()
+
+    with pytest.raises(ValueError, match="other packed claims"):
+        claims.load(url, "more", ARCHIVE, 3, cells, 1)
+    taken = [ARCHIVE.dataset(0).file(0)]
+    with pytest.raises(ValueError, match="belong to other cells"):
+        asyncio.run(background.with_catalogue(url, background.claim, [Did("bulk", name) for name in taken], 0))

@@ -80,6 +80,7 @@ async def filled(rig):
     return rig
 
 
+@pytest.mark.loose
 @pytest.mark.parametrize(("size", "ranges"), [(2, 16), (1000, 16), (3, 1)])
 async def test_each_kind_of_damage_is_found(filled, monkeypatch, size, ranges):
     monkeypatch.setattr(check, "ROUND", ranges)

@@ -80,3 +80,26 @@ async def test_it_lists_the_same_and_reads_less(postgres_server, database_url, m
     for kind, ids in ("file", (110, 4110, 9910)), ("closing", (200, 4200, 9800)):
         assert {one.name for one in quick if one.kind == kind} >= {f"s:n{id_}" for id_ in ids}
     assert seed == 2 or rows[0] < rows[1] / 5
+
+
+async def test_requests_campaigns_and_exceptions_since_the_backup_are_listed(postgres_server, database_url):
+    await migrate(database_url)
+    async with connected(database_url) as connection:
+        await connection.execute(f"{FILL}; INSERT INTO campaigns VALUES ('old', 1, 'cold'), ('same', 1, 'cold')")
+    async with connected(postgres_server.url()) as admin:
+        await admin.execute(f"CREATE DATABASE {(name := urlsplit(database_url).path[1:])}_b TEMPLATE {name}")
+    async with connected(later := with_database(database_url, f"{name}_b")) as connection:
+        await connection.execute("""
+            UPDATE campaigns SET undone = true WHERE name = 'old'; INSERT INTO campaigns VALUES ('new', 1, 'colder');
+            INSERT INTO rule_requests VALUES (gen_random_uuid(), 100, 1, md5('')::uuid, '{"terms": {"clauses": []}}');
+            INSERT INTO lifetime_exceptions (id, did, account, reason, until)
+            VALUES (gen_random_uuid(), 100, 1, '', '2099-01-01 UTC')""")
+    with closing(Database(database_url)) as db:
+        async with replaced.opened(later) as old:
+            await old.bring_up_to_date()
+            assert [(one.kind, one.detail) async for one in differences.lost(db, old)] == [
+                ("campaign", "colder"),
+                ("campaign undo", "cold"),
+                ("lifetime exception", "waiting, until 2099-01-01"),
+                ("rule request", "[]"),
+            ]

@@ -4,9 +4,11 @@ import asyncio
 from contextlib import closing
 from types import SimpleNamespace
 
+import asyncpg
 import pytest
 
 from kestrel.catalogue.db import primary, seen_eras
+from kestrel.catalogue.db.connections import Pool
 from kestrel.catalogue.db.primary import Lookout, Sighting
 from kestrel.launcher.processes.ports import free_ports
 from kestrel.runner.era_signs import EraSigns, signs_of
@@ -66,3 +68,21 @@ async def test_a_whole_group_that_never_took_over_asks_and_tells_the_stores_noth
     await signs.leave()
     await signs.look()
     assert not signs._turns
+
+
+async def test_a_connection_that_opens_just_as_word_comes_is_not_kept(rig, monkeypatch):
+    url = rig.context.config.database_url.replace("@", f"@127.0.0.1:{free_ports(1)[0]},")
+    connect, opened = asyncpg.connect, []
+
+    async def just_then(*arguments, **options):
+        connection = await connect(*arguments, **options)
+        if "connection_class" in options and options["server_settings"]["application_name"].startswith("late"):
+            opened.append(connection)
+            pool._lookout._enter(2)  # As `hear_of` does.
+        return connection
+
+    monkeypatch.setattr(asyncpg, "connect", just_then)
+    with closing(pool := Pool(url, "late", 1)), pytest.raises(ConnectionError):
+        async with pool.borrow(5):
+            pass
+    assert opened and all(one.is_closed() for one in opened)

@@ -20,6 +20,7 @@ from tests.support.rule_steps import sql
 COUNT = 90
 KEYS = "events", "k", "hidden", "access_cnt"
 VALUES = [
+    *(1234, 12345, 12345678, 123456789, "123456789012", "1234567890123", "1234$", "1234'a"),
     *(0, 1, 1.0, 1.5, -3, 10, 10**30, 1e-7, True, False, [1], {"a": None}),
     *(
         "1",
@@ -45,6 +46,7 @@ ASKED = [
     "a*",
     "*b",
     "1*",
+    *("1234*", "12345*", "12345678*", "1234567890123*"),
     "0*",
     "a'*",
     "x" * 500 + "*",
@@ -87,6 +89,15 @@ async def held(rig, twins, kind):
         await rig.db.read(partial(listings.describe, ids=ids)),
     )
     return [(repr(sorted(values[id_].items())), dated[id_].created_in_rucio) for id_ in ids]
+
+
+async def test_the_index_finds_a_value_by_itself_and_by_each_of_its_starts(rig):
+    values = ["12345678901234567"[:n] for n in range(1, 18)] + ["1234$", "1'\\&é:*x", "a12345", "9" * 900]
+    missed = """SELECT value, n FROM unnest($1::text[]) value, terms('k', jsonb_build_array(value, 7)) indexed,
+        generate_series(1, length(value)) n
+        WHERE NOT indexed @@ (asking_for('k', value, false) && asking_for('k', left(value, n), true))
+            OR indexed @@ asking_for('k', left(value, n), false) AND n < least(length(value), 400) AND value !~ '\\$'"""
+    assert await sql(rig, missed, values) == []
 
 
 @pytest.mark.parametrize("seed", range(3))

@@ -50,6 +50,9 @@ DOORS = {
     "SELECT * FROM ids_with_guid(a.guid) ORDER BY 1": "SELECT id FROM d WHERE guid = a.guid ORDER BY 1",
     "SELECT * FROM page_of_ids(a.id, a.last, a.most)": """SELECT id FROM d WHERE id BETWEEN a.id AND a.last
         ORDER BY 1 LIMIT a.most""",
+    "SELECT * FROM erased_between(a.id, a.last) ORDER BY 1": """SELECT id FROM d WHERE id BETWEEN a.id AND a.last
+        AND state = 'erased' ORDER BY 1""",
+    "TABLE all_erased ORDER BY 1": "SELECT id FROM d WHERE state = 'erased' ORDER BY 1",
     "SELECT * FROM last_ids(a.id, a.last, a.most)": """SELECT id FROM d WHERE id BETWEEN a.id AND a.last
         ORDER BY 1 DESC LIMIT a.most""",
     "SELECT * FROM page_of_births(a.id, a.since, a.most)": f"""SELECT id FROM d
@@ -127,6 +130,15 @@ async def register(rig, names, dataset=None):
     return [file.id for file, _ in opened]
 
 
+async def end(rig, ids):
+    async def work(tx):
+        async with files.hold(tx, ids) as held:
+            for file in held.values():
+                file.state, file.datasets, file.locks, file.replicas = DidState.ERASED, frozenset(), frozenset(), ()
+
+    await rig.db.run(work)
+
+
 async def everything(rig):
     return await rig.db.read(lambda tx: _all_rows(tx, WHOLE))
 
@@ -194,13 +206,8 @@ async def test_each_door_gives_what_plain_tables_would_through_a_random_history(
         await rig.db.run(give)
 
     async def erase():
-        async def end(tx):
-            async with files.hold(tx, [ids[name] for name in names]) as held:
-                for file in held.values():
-                    file.state, file.datasets, file.locks, file.replicas = DidState.ERASED, frozenset(), frozenset(), ()
-
-        names = luck.sample(sorted(ids), 10)
-        await rig.db.run(end)
+        names = luck.sample(sorted(ids), 60)
+        await end(rig, [ids[name] for name in names])
         for name in names:
             del ids[name]
             for some in members.values():
@@ -253,6 +260,21 @@ async def test_the_expirer_packs_what_has_rested_and_packs_it_again_after_a_rule
     assert len((await rig.file("f07")).locks) == 1
 
 
+@pytest.mark.parametrize("was_packed", [False, True])
+async def test_an_erased_file_keeps_no_row_and_its_name_stays_taken(rig, resting, was_packed):
+    if was_packed:
+        await packer.pack_idle(rig.db, AT_ONCE)
+    await end(rig, resting[3:5])
+    await packer.pack_idle(rig.db, AT_ONCE)
+    assert await loose(rig) == (0, 0, 0)
+    assert await sql(rig, "SELECT state::text, guid, md5 FROM did_named('t', 'f03')") == [("erased", None, None)]
+    [refusal] = await rig.db.run(lambda tx: uploads.start(tx, [uploads.Upload(did("f03"), 1, 1, "A", rig.author)]))
+    assert "erased" in str(refusal)
+    await sql(rig, "SELECT loosen($1)", resting[2:4])
+    assert await sql(rig, "TABLE all_erased ORDER BY 1") == [(id_,) for id_ in sorted(resting[3:5])]
+    assert not await rig.breaches()
+
+
 async def test_a_file_that_waits_for_a_copy_or_for_its_rules_reservation_stays_loose(rig, resting):
     await rig.add_rule("d", "B")
     assert await packing.pack_some(rig.db) == 0
@@ -279,6 +301,19 @@ async def test_indexes_that_packing_has_emptied_shrink(rig, monkeypatch):
         await own.execute("VACUUM (ANALYZE) dids")
     await indexes.shrink(rig.db, packer.LOOSE_TABLES)
     assert await sizes() == {"dids_name": 8192}
+
+
+@pytest.mark.parametrize(("seconds", "sizes"), [(0, [32, 16, 8, 8, 6]), (600, [32, 38])])
+async def test_batches_follow_the_time_that_they_take(rig, resting, monkeypatch, seconds, sizes):
+    async def counting(tx, ids, rest):
+        seen.append(len(ids))
+        return await real(tx, ids, rest)
+
+    seen, real = [], packer.pack
+    for name, value in {"FIRST_BATCH": 32, "LEAST_BATCH": 8, "BATCH_SECONDS": seconds, "pack": counting}.items():
+        monkeypatch.setattr(packer, name, value)
+    assert await packer.pack_idle(rig.db, AT_ONCE) == 70
+    assert seen == sizes
 
 
 async def test_a_held_file_is_passed_over(rig, resting):
@@ -329,30 +364,42 @@ async def test_a_file_leaves_a_run_that_the_packer_is_rewriting(rig, resting):
     assert await sql(rig, "SELECT child, joined_at IS NOT NULL FROM former_parents") == [(resting[3], True)]
 
 
+async def test_the_packer_gets_its_turn_after_a_file_has_left_a_run(rig, resting):
+    await rig.db.run(partial(packer.pack, ids=resting[:35], rest=AT_ONCE))
+    leaving = "SELECT loosen($1) IS NOT NULL"
+    assert await during(rig, packer.pack_idle(rig.db, AT_ONCE), leaving, resting[:1]) == 35
+
+
 async def test_a_guid_is_given_to_a_file_that_is_being_packed(rig, resting):
     guid = UUID(int=7)
     await during_packing(rig, resting, sql(rig, "SELECT give_guids($1, $2)", [resting[7], resting[8]], [guid, guid]))
     assert await sql(rig, "SELECT * FROM ids_with_guid($1)", guid) == [(resting[7],)]
 
 
-STEPS = [("DELETE", table) for table in ("dids", "file_states", "contents", "file_runs")] + [
-    ("INSERT", table) for table in ("file_runs", "packs", "pack_states", "pack_places")
+STEPS = [f"DELETE ON {table}" for table in ("dids", "file_states", "contents", "file_runs")] + [
+    f"INSERT ON {table}" for table in ("file_runs", "packs", "pack_states", "pack_places")
 ]
 DIE = """CREATE FUNCTION die() RETURNS trigger LANGUAGE plpgsql AS $$
     BEGIN PERFORM pg_terminate_backend(pg_backend_pid()), pg_sleep(60); RETURN NULL; END $$"""
 
 
+async def killed_after_each(rig, steps, statement, *arguments):
+    await sql(rig, DIE)
+    for step in steps:
+        await sql(rig, f"CREATE TRIGGER die AFTER {step} EXECUTE FUNCTION die()")
+        async with connected(rig.config.database_url) as packers:
+            with pytest.raises((asyncpg.AdminShutdownError, asyncpg.ConnectionDoesNotExistError)):
+                await packers.execute(statement, *arguments)
+        await sql(rig, f"DROP TRIGGER die ON {step.split()[-1]}")
+        yield step
+    await sql(rig, "DROP FUNCTION die")
+
+
 async def test_a_packer_that_is_killed_after_any_write_changes_nothing(rig, resting):
     await rig.db.run(partial(packer.pack, ids=resting[::2], rest=AT_ONCE))
     before = await everything(rig)
-    await sql(rig, DIE)
-    for event, table in STEPS:
-        await sql(rig, f"CREATE TRIGGER die AFTER {event} ON {table} EXECUTE FUNCTION die()")
-        async with connected(rig.config.database_url) as packers:
-            with pytest.raises((asyncpg.AdminShutdownError, asyncpg.ConnectionDoesNotExistError)):
-                await packers.execute("SELECT pack_files($1, 'infinity')", resting)
-        await sql(rig, f"DROP TRIGGER die ON {table}")
-        assert (await everything(rig), await loose(rig)) == (before, (35, 35, 35)), (event, table)
+    async for step in killed_after_each(rig, STEPS, "SELECT pack_files($1, 'infinity')", resting):
+        assert (await everything(rig), await loose(rig)) == (before, (35, 35, 35)), step
     assert await packer.pack_idle(rig.db, AT_ONCE) == 35
     assert await everything(rig) == before
 
@@ -375,6 +422,7 @@ async def test_searches_find_the_same(rig, resting, monkeypatch, most_fetched):
         return [[name async for page in search.names(rig.db, each) for name in page] for each in searches]
 
     await rig.db.run(describe)
+    await end(rig, [resting[4], resting[31]])
     wanted = ["", "name = f3*", "name = *1", "name = f33", "name > f60", "name <> f*", "run = 1", "rare < 3, run = 0"]
     wanted += ["run = 2, name = f5*", f"guid = {guid_of('f12')}", "bytes = 3, adler32 = 00000001", "account = ada"]
     searches = [search.Search("t", kind, [one(text)]) for text in wanted for kind in ("file", "all")]
@@ -404,8 +452,9 @@ async def test_searches_find_the_same(rig, resting, monkeypatch, most_fetched):
 async def test_the_check_finds_damage_to_packs(rig, resting, damage):
     await packer.pack_idle(rig.db, AT_ONCE)
     tables = "packs", "pack_states", "pack_places", "file_runs"
+    saving = "CREATE TEMP TABLE saved_{0} AS TABLE {0}; ALTER TABLE saved_{0} DROP ballast;"
     async with connected(rig.config.database_url) as own:
-        await own.execute("".join(f"CREATE TEMP TABLE saved_{name} AS TABLE {name};" for name in tables) + damage)
+        await own.execute("".join(map(saving.format, tables)) + damage)
         assert await rig.breaches()
         await own.execute("".join(f"DELETE FROM {name}; INSERT INTO {name} TABLE saved_{name};" for name in tables))
 
@@ -432,6 +481,19 @@ async def test_the_first_claim_stands_however_the_directory_is_packed(rig, monke
     assert await sql(rig, "SELECT count(*), (SELECT count(*) > 5 FROM directory_runs) FROM directory") == [(0, True)]
 
 
+async def test_many_loose_claims_are_read_only_once_the_runs_would_gain_enough(rig, monkeypatch):
+    async def left_of(keys):
+        await ask(rig, dict.fromkeys(keys, 1))
+        await sql(rig, "ANALYZE directory, directory_runs")
+        await packer.pack_claims(rig.db, timedelta(days=1))
+        return (await sql(rig, "SELECT count(*) FROM directory"))[0][0]
+
+    monkeypatch.setattr(packer, "QUICKLY_READ", 0)
+    assert await left_of(range(0, 120_000, 100)) == 0  # They make four runs.
+    assert await left_of(range(1, 64)) == 63
+    assert await left_of([119_001]) == 0
+
+
 async def test_a_claim_that_waits_for_the_packer_does_not_win(rig):
     await ask(rig, {5: 1})
     assert await during(rig, ask(rig, {5: 2}), "SELECT pack_claims(0, 10, 1) IS NULL") == {5: 1}
@@ -456,6 +518,13 @@ async def test_a_page_of_newer_memberships_reads_no_packed_file_beyond_its_end(r
     page, probes = await rig.db.run(counted)
     assert page == sorted(newer)[:3]
     assert probes < 10
+
+
+@pytest.mark.parametrize("view", ["all_dids", "all_states"])
+async def test_a_view_does_not_compare_each_packed_file_with_each_loose_one(rig, resting, view):
+    await packer.pack_idle(rig.db, AT_ONCE)
+    await sql(rig, "ANALYZE")
+    assert "Anti Join" not in str(await sql(rig, f"EXPLAIN TABLE {view}"))
 
 
 async def test_a_recursive_search_lists_the_members_once_while_nothing_is_packed(rig, resting):

@@ -17,6 +17,7 @@ from tests.support.rig import did
 from tests.support.rule_steps import change_store, revising, sql
 
 WHERE = ["A", "B|C", "*", "good", "good"]
+REPLACED = "SELECT FROM events WHERE kind = 'rule.replaced'"
 
 
 async def meddle(rig, chance, until):
@@ -54,15 +55,17 @@ async def test_failure_20_counters_and_limits_hold_through_revisions_and_crashes
         await rig.upload(name, "A", data)
     for statement in WATCH:
         await sql(rig, statement)
+    clients = [random.Random(f"{seed}/{client}") for client in range(3)]
+
+    async def churn(until):
+        await asyncio.gather(inspect(rig, until), *(meddle(rig, chance, until) for chance in clients))
 
     with (tmp_path / "daemons.log").open("w") as log, contextlib.closing(Daemons(rig.config, log)) as daemons:
         await rig.until_state(await rig.add_rule("f0", "B"))
         until = time.monotonic() + seconds
-        await asyncio.gather(
-            daemons.torment(random.Random(seed), until),
-            inspect(rig, until),
-            *(meddle(rig, random.Random(f"{seed}/{client}"), until) for client in range(3)),
-        )
+        await asyncio.gather(daemons.torment(random.Random(seed), until), churn(until))
+        while not await sql(rig, REPLACED):  # On a busy machine, an evaluator may hardly start before it is killed.
+            await churn(time.monotonic() + 1)
         await rig.set_quota("*", None)
         for store in "ABC":
             await change_store(rig, store, attributes={"good": str(store != "A").lower()})
@@ -74,5 +77,4 @@ async def test_failure_20_counters_and_limits_hold_through_revisions_and_crashes
     for expression, store, leaving in await sql(rig, locks):
         assert store in rig.db.grid.index.matching(expression) and not leaving
     assert await sql(rig, "SELECT what FROM breaches") == []
-    assert await sql(rig, "SELECT FROM events WHERE kind = 'rule.replaced'")
     assert '"level": "error"' not in (tmp_path / "daemons.log").read_text()

@@ -88,3 +88,18 @@ async def test_a_sweep_stirs_no_rule_that_it_leaves_as_it_is(rig):
     [page] = await rig.db.read(drift.next_pages)
     await rig.db.run(lambda tx: drift.pass_page(tx, page))
     assert await sql(rig, "SELECT uuid FROM stirred, rules WHERE rules.id = ANY(rules)") == [(concerned,)]
+
+
+@pytest.mark.parametrize("filling", [False, True])
+async def test_rules_are_found_by_the_kind_of_their_dids(rig, filling):
+    await rig.create("c", DidKind.CONTAINER)
+    await rig.create("d")
+    await rig.upload("f", "B")
+    made = {kind: await rig.add_rule(kind.name[0].lower(), "A") for kind in DidKind}
+    if filling:
+        await sql(rig, "UPDATE rule_scopes SET kind = NULL")
+        await sql(rig, "SELECT fill_later('the scopes of rules', 'rules')")
+        assert await listed(rig, kind=DidKind.FILE) == list(made.values())  # The route sifts them.
+        await fills.finish(rig.db)
+    for kind, rule in made.items():
+        assert await listed(rig, kind=kind) == await listed(rig, kind=kind, expression="A") == [rule]

@@ -19,13 +19,15 @@ CHANCE = re.compile(r"^\\(un)?restrict .*|^--.*|CONSTRAINT \w+ (?=NOT NULL)", re
 # These lack the packed files, or read every pack. A new row of `dids` is guarded by a trigger.
 BEHIND_DOORS = re.compile(
     r"\b(?:FROM|JOIN|UPDATE|USING|(?<!INSERT )INTO)\s+"
-    r"(?:dids|file_states|contents|directory|names|replicas|locks)\b(?!\()"
+    r"(?:dids|file_states|contents|directory|claimed_paths|names|replicas|locks)\b(?!\()"
     r"|\b(?:FROM|JOIN)\s[^()\n]*,\s*(?:dids|file_states|contents)\b(?![,(]|\s+(?:AS|FROM)\b)"
 )
 # Files, and things in schema/.
 MAY_PASS = {
     "catalogue/schema/doors.sql": "the doors",
     "catalogue/schema/4_packs.sql": "the packed form",
+    "catalogue/schema/4_paths.sql": "the packed form of claims, and their doors",
+    "catalogue/migrations/5500_packed_paths.sql": "the same",
     "catalogue/schema/packer.sql": "it moves files between the two",
     "catalogue/copies/files.sql": "the one entrance, which writes what it holds",
     "daemons/auditor/comparing.py": "its `replicas` is not the catalogue's",
@@ -38,6 +40,7 @@ DOORS = """Read files through a door of catalogue/schema/doors.sql, or the packe
   file_states, replicas, locks: state_of(file), states_of(files), states_between, replicas_of, replicas_of_all, locks_of
   contents: members(dataset), page_of_members(dataset, first, most), datasets_of(file), membership(file, dataset)
   directory: claimed_cell(key)
+  claimed_paths: claims_on(keys), and the others of catalogue/schema/4_paths.sql
   to read everything on purpose: the views all_dids, all_states, all_contents
 Write `FROM x, did(x.id) d` for `FROM x JOIN dids d ON d.id = x.id`. These go round:
 """

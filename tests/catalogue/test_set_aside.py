@@ -41,12 +41,16 @@ WITHOUT_ITEMS = {
     "following.end_if_unused": "one statement",
     "expirer.trim_events": "one statement",
     "matching.forget_states": "one statement",
+    "rule_ids.forget": "one statement",
+    "sizes.fold": "it only makes searches quicker",
+    "expirer.forget_recalls": "statements that only delete",
     "tries.forget": "statements that only delete",
     "expirer.trim_findings": "statements that only delete",
     "auditor._follow_up_losses": "one statement a page",
     "counting.count_if_due": "it only counts",
     "counting.trim": "statements that only delete",
     "expirer.fold_reads": "it only counts",
+    "reads.exchange": "it only counts",
     "empty_folders.remove_empty_folders": "taking a folder puts off its next turn",
     "strays.assist": "whoever asked for the check does what is left undone",
     "scrubbing.step": "it only queues tasks",
@@ -80,6 +84,7 @@ THROUGH_STEPS = {
     "evaluator.bulk",
     "evaluator.retry_shortfalls",
     "evaluator.leave",
+    "evaluator.turn_carousels",
     "evaluator.follow_stores",
     "evaluator.return_to_disks",
     "evaluator.apply_subscriptions",
@@ -347,6 +352,8 @@ async def test_work_that_overruns_is_set_aside_but_not_in_an_outage(rig, monkeyp
             await steps.attempt(rig.db, taking("SELECT"))
         assert not await sql(rig, "SELECT FROM set_aside")
     monkeypatch.undo()
+    if look := steps._LOOKOUTS[rig.db]._task:  # One from the outage could yet fail, and excuse the next try.
+        await look
     await steps.attempt(rig.db, taking("SELECT pg_sleep(9)"))
     assert await sql(rig, "SELECT item, error FROM set_aside ORDER BY 1") == [([n], steps.TOO_LONG) for n in (1, 2)]
 

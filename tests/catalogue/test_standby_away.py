@@ -72,7 +72,16 @@ async def look_last(tx):
 
 @pytest.mark.parametrize(
     ("way", "work"),
-    [("run", write), ("run", look), ("run", refuse), ("read", look), ("read", look_last), ("read", refuse)],
+    [
+        ("run", write),
+        ("run", look),
+        ("run", refuse),
+        ("read", look),
+        ("read", look_last),
+        ("read", refuse),
+        ("look_up", look),
+        ("look_up", look_last),
+    ],
 )
 async def test_an_answer_waits_for_the_standby_even_if_the_wait_is_cancelled(db, admin, way, work):
     await db.refresh_grid()

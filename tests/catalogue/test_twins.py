@@ -83,6 +83,7 @@ async def test_a_stuck_rule_keeps_a_tape_copy_for_each_of_its_clauses(rig):
     rule = await add_clauses(rig, "set", "T|U", "U|T")
     async with rig.running():
         await rig.until_state(rule)
+        await rig.until_idle()  # The verifier ends its task a moment later, and the reaper alone never would.
     await erase(rig, "set")
     await settle(rig)
     await rig.set_quota("*", len(DATA))

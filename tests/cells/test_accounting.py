@@ -1,19 +1,26 @@
 """Usage and traffic by day, and the reads of datasets, through the API of three cells."""
 
+import asyncio
+import os
 from collections import defaultdict
+from contextlib import AsyncExitStack
 from datetime import UTC, datetime, timedelta
 from functools import partial
 
 import pytest
 
+from kestrel.api.reads import spool
+from kestrel.api.reads.read_notes import ReadNotes
 from kestrel.catalogue.accounting import counting, reports
+from kestrel.catalogue.db import seen_eras
 from kestrel.catalogue.db.outbox import Outbox
 from kestrel.catalogue.names import reads
 from kestrel.catalogue.queues import traffic
 from kestrel.catalogue.queues.traffic import Totals
 from kestrel.model.accounting import last_days
+from kestrel.model.cells import home_of
 from kestrel.model.errors import ServiceUnavailable
-from tests.cells.spread import FILES
+from tests.cells.spread import FILES, uncommitted
 from tests.cells.test_views import metrics
 from tests.support.cells import away
 from tests.support.rig import eventually
@@ -131,6 +138,9 @@ async def test_counting_in_pages_misses_nothing(api, world, monkeypatch):
 
 
 async def carry(world):
+    async def note(tx, carried):
+        traffic.note(tx, carried)
+
     a, b, c = (world.rig(0).store(name).id for name in "ABC")
     for rig in world.rigs:
         carried = {
@@ -138,7 +148,8 @@ async def carry(world):
             (a, c, "Export"): Totals(1, 10, 2),
             (a, b, 'a > "b"'): Totals(2, 5),
         }
-        await rig.db.run(partial(traffic.add, carried=carried))
+        await rig.db.run(partial(note, carried=carried))
+        await rig.db.run(traffic.fold)
 
 
 async def test_traffic_adds_up_by_link_and_by_activity(api, world):
@@ -179,6 +190,12 @@ async def test_a_silent_cell_gives_no_figure(api, spread, postgres_server):
             assert refusal.status_code == 503 and "ell 2" in refusal.text
 
 
+async def add_up_reads(world):
+    for rig in world.rigs * 3:
+        await rig.db.run(reads.fold)
+        await reads.exchange(rig.db)
+
+
 async def test_reads_in_every_cell_reach_the_datasets_home(api, spread):
     await spread.create("other", cell=2)
     await spread.create("unread", cell=0)
@@ -188,8 +205,7 @@ async def test_reads_in_every_cell_reach_the_datasets_home(api, spread):
         return {"dids": [{"scope": "t", "name": name} for name in names], **more}
 
     async def counted(wanted):
-        for rig in spread.rigs:
-            await rig.db.run(reads.fold)
+        await add_up_reads(spread)
         found = [(one["did"], one["reads"]) for one in await api.get("/v1/usage/reads")]
         assert all(count <= dict(wanted)[name] for name, count in found)
         return found == wanted
@@ -232,7 +248,10 @@ async def test_slips_are_refused_and_do_not_read_as_no_usage(api, spread):
 
 @pytest.mark.parametrize("commits", [False, True])
 async def test_figures_count_once_after_an_outage(cells, commits):
-    db, box = cells[0].db, Outbox(partial(defaultdict, int), reads.note)
+    async def write(tx, counts):
+        await tx.execute("INSERT INTO read_batches (datasets, reads) VALUES ($1, $2)", [*counts], [*counts.values()])
+
+    db, box = cells[0].db, Outbox(partial(defaultdict, int), write)
 
     class Failing:
         async def run(self, work):
@@ -247,3 +266,59 @@ async def test_figures_count_once_after_an_outage(cells, commits):
     await box.send(db)
     await db.run(reads.fold)
     assert (await db.read(partial(reads.of, ids=[7])))[0].reads == 11
+
+
+async def test_a_read_counts_though_its_api_process_is_killed(api, spread):
+    """Each is in the catalogue by the time of its answer."""
+
+    async def noted():
+        return sum(rows[0] or 0 for rows in await spread.sql("SELECT sum(n) FROM read_batches, unnest(reads) n"))
+
+    file, dataset = ({"scope": "t", "name": name} for name in (FILES[1], "d"))
+    for path, body, more in (
+        ("/replicas/list", {"dids": [file]}, 1),
+        ("/replicas/list", {"dids": [file], "all_states": True, "signature_lifetime": 60}, 1),
+        ("/replicas/list", {"dids": [dataset]}, 3),
+        ("/v1/downloads", {"dids": [f"t:{FILES[1]}"]}, 1),
+        ("/v1/downloads", {"dids": ["t:d"]}, 3),
+    ):
+        before = await noted()
+        await api("POST", path, body)
+        assert await noted() == before + more, body
+
+
+@pytest.mark.parametrize("fault", ["commit is slow", "cells are silent", "disk is full too", "restored"])
+async def test_reads_that_no_cell_takes_at_once_count_once(spread, monkeypatch, tmp_path, fault):
+    folder = tmp_path / "machine"
+    monkeypatch.setattr(seen_eras, "_folder", folder / "eras")
+    if fault != "disk is full too":
+        folder.mkdir()
+    [dataset] = (await spread.sql("SELECT id FROM dids WHERE name = 'd'"))[1]
+    notes = ReadNotes(spread.rig(0).context)
+    async with AsyncExitStack() as trouble:
+        for rig in spread.rigs:
+            if fault == "commit is slow":  # It goes through later.
+                await trouble.enter_async_context(uncommitted(rig.db, lambda tx: tx.execute("LOCK read_batches")))
+            else:
+                trouble.callback((pool := spread.db.cell(rig.db.grid.cell).pool).note_silence, False)
+                pool.note_silence(True)
+        for _ in range(5):
+            await notes.note([(dataset.to_bytes(8), 1)] * 2)
+    if fault == "restored":
+        monkeypatch.setattr(spool, "era_of", lambda grid: "later")
+    heirs = [notes] if fault == "disk is full too" else [ReadNotes(spread.rig(0).context) for _ in range(2)]
+    await asyncio.gather(*(heir.deliver() for heir in heirs))
+    await asyncio.gather(*notes._late.values())
+    await add_up_reads(spread)
+    [found] = await spread.db.cell(home_of(dataset)).read(partial(reads.of, ids=[dataset]))
+    assert found.reads == (0 if fault == "restored" else 10) and not list(folder.glob("reads/*"))
+
+
+async def test_the_draft_of_a_note_whose_process_was_killed_is_cleared_away(spread, monkeypatch, tmp_path):
+    monkeypatch.setattr(seen_eras, "_folder", tmp_path / "eras")
+    (folder := tmp_path / "reads").mkdir()
+    for name in "draft.1", "draft.2":
+        (folder / name).touch()
+    os.utime(folder / "draft.1", (0, 0))
+    await spool.empty(spread.db)
+    assert [path.name for path in folder.iterdir()] == ["draft.2"]

@@ -12,9 +12,9 @@ async def test_a_file_beside_one_that_was_found_needs_no_directory(world, api):
     for name in ("f1", "f2"):
         await world.upload(name, "A", cell=1)
     assert await look_up(api, "f1") == {"f1"}
-    await sql(world.rig(0), "ALTER FUNCTION ask_directory RENAME TO unasked")
+    await sql(world.rig(0), "ALTER TABLE directory RENAME TO unasked")
     assert await look_up(api, "f2") == {"f2"}
-    await sql(world.rig(0), "ALTER FUNCTION unasked RENAME TO ask_directory")
+    await sql(world.rig(0), "ALTER TABLE unasked RENAME TO directory")
 
 
 async def test_a_wrong_guess_changes_no_answer(world, api, postgres_server):

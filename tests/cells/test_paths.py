@@ -3,13 +3,15 @@
 import asyncio
 import os
 import shutil
+import zlib
 from dataclasses import replace
 
 import pytest
 
 from kestrel.catalogue.cells import grid_changes
-from kestrel.catalogue.copies import path_cells, paths
+from kestrel.catalogue.copies import content_cells, path_cells, paths
 from kestrel.catalogue.copies.paths import Claim, Standing
+from kestrel.catalogue.erasure import restore
 from kestrel.catalogue.lifecycle import adoption, late_bytes
 from kestrel.model.cells import home_of
 from kestrel.model.errors import AccessDenied, Duplicate, ServiceUnavailable, UnsupportedOperation
@@ -18,16 +20,25 @@ from kestrel.model.tasks import Later
 from kestrel.verification.adoption import adopt
 from kestrel.verification.last_look import find_adoptions
 from tests.cells.audits import DATA, CellsAudit, silent
-from tests.cells.spread import uncommitted
+from tests.cells.spread import half_committed, uncommitted
 from tests.support import crossings
 from tests.support.rig import eventually
 
 WAITING = "SELECT EXISTS (SELECT FROM pg_stat_activity WHERE wait_event_type = 'Lock' AND datname = ANY($1))"
 
 
+async def enter_contents(world):
+    for rig in world.rigs:
+        await rig.db.refresh_grid()
+        entering = content_cells.Entering(rig.db)
+        while await entering.step():
+            pass
+
+
 @pytest.fixture
-def audit(world):
+async def audit(world):
     world.rig(0).sites["A"].plant("old", DATA)
+    await enter_contents(world)
     return CellsAudit(world)
 
 
@@ -182,6 +193,8 @@ async def test_a_spare_copy_stays_if_it_is_another_cells_file_under_a_second_nam
 
 async def test_a_silent_cell_stops_deleting_adopted_copies_and_counts_as_a_refusal(audit, postgres_server):
     await audit.adopt("f", "old", 1)
+    audit.sites["B"].plant("twin", DATA)
+    await audit.adopt("h", "twin", 2, "B")
     file = await audit.world.upload("f", "C", DATA)
     await audit.world.add_rule("f", "C")
     await audit.world.evaluate()
@@ -207,3 +220,34 @@ async def test_the_right_to_register_is_checked_again_as_the_file_is_listed(audi
     one = one._replace(upload=replace(one.upload, by_grant=True))
     [outcome] = await adopt(audit.rig.context, audit.rig.store("A"), [one])
     assert isinstance(outcome, AccessDenied)
+
+
+CONTENT = len(DATA), zlib.adler32(DATA)
+
+
+async def test_a_deletion_needs_no_cell_that_has_not_adopted_its_content(audit, postgres_server):
+    await audit.adopt("f", "old", 1)
+    file = await audit.world.upload("f", "C", DATA)
+    await audit.world.add_rule("f", "C")
+    await audit.world.evaluate()
+    async with silent(postgres_server, audit.world, 2):
+        await audit.reap(file)
+    assert audit.paths("A") == []
+
+
+async def test_every_cell_is_asked_until_it_has_entered_its_contents_again(world, audit, monkeypatch):
+    monkeypatch.setattr(content_cells, "PAGE", 1)
+    await audit.adopt("f", "old", 2)
+    assert await content_cells.locate(world.db, [CONTENT, (1, 1)]) == {CONTENT: {0, 2}, (1, 1): {0}}
+    await audit.sql("DELETE FROM path_cells WHERE store < 0")
+    await grid_changes.make(world.db, restore.outwait_old_tokens, long=True)
+    assert await content_cells.locate(world.db, [CONTENT]) == {CONTENT: {0, 1, 2}}
+    await enter_contents(world)
+    assert await content_cells.locate(world.db, [CONTENT]) == {CONTENT: {0, 2}}
+
+
+async def test_a_content_counts_while_its_row_is_only_prepared(world, audit):
+    await world.db.directory.cells(claiming=True)
+    noting = world.rig(2).db.run(lambda tx: content_cells.note(tx, [CONTENT]))
+    found = await half_committed(noting, lambda: content_cells.locate(world.db, [CONTENT]))
+    assert 2 in found[CONTENT]

@@ -4,7 +4,7 @@ import asyncio
 import os
 from collections import Counter
 from dataclasses import replace
-from unittest.mock import Mock, patch
+from unittest.mock import AsyncMock, Mock, patch
 
 import pytest
 
@@ -13,14 +13,14 @@ from kestrel.catalogue.db import database
 from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.lifecycle import early_paths, uploads
 from kestrel.catalogue.policy import limits, shortfalls
-from kestrel.daemons import evaluator
+from kestrel.daemons import evaluator, steward
 from kestrel.model.errors import InsufficientAccountLimit, KestrelError, ServiceUnavailable
 from kestrel.model.rules import Grouping
 from tests.cells.spread import FILES, half_committed, locks, uncommitted
 from tests.support import history
 from tests.support.cells import away, cell_at, change_grid, running_cells
 from tests.support.database import fresh_database, migrate_quickly
-from tests.support.early_writes import write_early
+from tests.support.early_writes import register_early, write_early
 from tests.support.rig import did, only
 from tests.support.rule_steps import sql
 from tests.support.world import World
@@ -132,15 +132,50 @@ async def test_usual_charges_ask_no_other_cell(world):
     assert await world.locked_at("g") == {"B"}
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="unregistered-bytes-stay-unpaid")
-async def test_unregistered_writes_in_one_cell_stop_further_ones_in_another(world):
+async def exchange_sums(world):
+    """What the stewards do in the 10 s that docs/rucio.md allows. The cell that is to hear may come first."""
+    turns = []
+    for rig in world.rigs:
+        with patch.object(steward, "together", AsyncMock()):
+            await steward.main(context := Mock(db=rig.db))
+        for (step,), options in context.repeat.call_args_list:
+            if getattr(step, "func", None) is early_paths.exchange_sums:
+                turns.append((step, options))
+    assert [options for _, options in turns] == [{"every": 5}] * len(world.rigs)
+    for step, _ in turns * 2:
+        await step()
+
+
+@pytest.mark.parametrize(("first", "second"), [(1, 2), (2, 1), (0, 1), (1, 0)])
+async def test_unregistered_writes_in_one_cell_stop_further_ones_in_another(world, first, second):
     await world.rigs[0].set_quota("*", 100)
-    for cell in 1, 2:
+    for cell in first, second:
         await world.claim(f"f{cell}", cell)
-    await write_early(world.rigs[1], "f1", "A")
-    await sql(world.rigs[1], "UPDATE early_paths SET bytes = 100")  # As its first look would.
+    await write_early(writer := world.rigs[first], f"f{first}", "A")
+    await sql(writer, "UPDATE early_paths SET bytes = 100")  # As its first look would.
+    await exchange_sums(world)
     with pytest.raises(InsufficientAccountLimit):
-        await write_early(world.rigs[2], "f2", "A")
+        await write_early(world.rigs[second], f"f{second}", "A")
+    await sql(writer, "UPDATE early_paths SET bytes = 60")  # Its own cell does not hear of it again.
+    await exchange_sums(world)
+    await write_early(writer, f"f{first}", "A")
+    await sql(writer, "DELETE FROM early_paths")
+    await exchange_sums(world)
+    assert not any([await sql(rig, "SELECT FROM unregistered_elsewhere") for rig in world.rigs])
+
+
+async def test_writes_that_other_cells_have_yet_to_hear_of_are_registered_only_as_far_as_they_fit(world):
+    await world.rigs[0].set_quota("*", 100)
+    for cell, rig in enumerate(world.rigs):
+        await world.claim(f"f{cell}", cell)
+        await write_early(rig, f"f{cell}", "A")
+        await sql(rig, "UPDATE early_paths SET bytes = 100")
+    await register_early(world.rigs[1], "f1", "A", bytes(100))
+    for cell in 0, 2:
+        with pytest.raises(InsufficientAccountLimit):
+            await register_early(world.rigs[cell], f"f{cell}", "A", bytes(100))
+        with pytest.raises(InsufficientAccountLimit):
+            await write_early(world.rigs[cell], f"f{cell}", "A")
 
 
 async def test_a_silent_cell_keeps_only_its_own_allowance_and_causes_no_refusal(world, postgres_server, monkeypatch):

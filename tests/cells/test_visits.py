@@ -186,3 +186,26 @@ async def test_a_new_connection_already_knows_arrays_of_records(visitor, monkeyp
         with monkeypatch.context() as patch:
             patch.delattr(type(connection), "_introspect_types")
             assert await connection.fetchval("SELECT ARRAY[(1, 2)]") == [(1, 2)]
+
+
+async def test_a_crowd_needs_few_connections_and_one_who_gives_up_wastes_none(visitor, monkeypatch):
+    monkeypatch.setattr(connections, "OPENS_WITHIN", 3600)
+    pool, opened = visitor.db.cell(1).pool, []
+
+    async def connect(connect=pool.connect):
+        opened.append(None)
+        return await connect()
+
+    async def use():
+        async with pool.borrow(60, queue=False):
+            pass
+
+    pool.drop_idle()
+    monkeypatch.setattr(pool, "connect", connect)
+    with pytest.raises(TimeoutError):
+        await asyncio.wait_for(use(), 0.001)
+    await use()
+    assert len(opened) == 1
+    pool.drop_idle()
+    await asyncio.gather(*(use() for _ in range(50)))
+    assert len(opened) <= 10

@@ -145,6 +145,46 @@ async def test_whatever_directory_goes_back_no_name_is_denied_or_made_twice(worl
     assert made
 
 
+async def test_two_directory_cells_that_went_back_are_not_closed_while_they_are_read(world, monkeypatch):
+    await place_directory(world.rigs, holders := [1, 2])
+    disks = [Disk(world, cell) for cell in holders]
+    for disk in disks:
+        await disk.snapshot()
+    for name in "abcdefgh":
+        await make(world, name, await hold(world, name, 0))
+    for disk in disks:
+        await disk.put_back()
+    judged, judge, traces = asyncio.Event(), vouching._judge, setbacks.traces
+
+    async def noting(tx, **arguments):
+        asyncio.get_running_loop().call_later(0.5, judged.set)
+        return await judge(tx, **arguments)
+
+    async def late(db, share):
+        if (share.cell, db.grid.cell) == (2, 1):
+            await judged.wait()
+        return await traces(db, share)
+
+    monkeypatch.setattr(vouching, "_judge", noting)
+    monkeypatch.setattr(setbacks, "traces", late)
+    monkeypatch.setattr(database, "PATIENCE", 2)
+    assert (await vouch(world)).behind
+    for disk in disks:
+        with suppress(Conflict):
+            await disk.restore()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="vouching-reads-whole-series")
+async def test_one_reading_of_a_cells_names_serves_all_directory_cells(world):
+    await place_directory(world.rigs, holders := [1, 2])
+    await make(world, "a", await hold(world, "a", 0))
+    for cell in holders:
+        await Disk(world, cell).restart()
+    with patch.object(setbacks, "key_of", wraps=key_of) as hashed:
+        await vouch(world)
+    assert [call.args[0] for call in hashed.call_args_list].count(did("a")) <= 2  # To find its cell, and to ask that.
+
+
 async def restore_all(disks, cell):
     """A mending finds any other directory cell that has gone back, and stops until that is restored too."""
     try:

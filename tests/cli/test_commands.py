@@ -10,6 +10,8 @@ from pathlib import Path
 
 import pytest
 
+from tests.support.stored import name_first
+
 
 @pytest.fixture
 def uploaded(cluster, run):
@@ -113,7 +115,7 @@ def test_a_replica_declared_bad_is_copied_again(cluster, uploaded):
     cluster.cli("rule", "add", uploaded.did, "--where", "LYON_DISK", "--wait")
 
     def at_lyon():
-        return [path for path in cluster.store_files("LYON_DISK") if path.name.startswith(name)]
+        return [path for path in cluster.store_files("LYON_DISK") if name_first(path).startswith(name)]
 
     before = at_lyon()
     cluster.cli("replica", "bad", f"demo:{name}", "--at", "LYON_DISK", "--reason", "unreadable")

@@ -1,12 +1,15 @@
 """`kestrel events` while a cell is away."""
 
+import asyncio
 import json
+from contextlib import closing
 from types import SimpleNamespace
 
 import pytest
 from click.testing import CliRunner
 
 from kestrel.api.routes.views.events import Following, read_events
+from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.views import feed
 from kestrel.cli import cli
 from kestrel.cli.commands import events
@@ -49,7 +52,7 @@ def test_a_follower_without_a_cursor_does_not_begin_later_than_it_seems_to(monke
     answers = [ServiceUnavailable("The server did not answer."), AWAY]
     result, patiences = run(monkeypatch, answers, "--follow", "--cursor-file", tmp_path / "cursor")
     assert (result.exit_code, patiences) == (75, [0, 0])
-    assert "every cell" in result.stderr and not (tmp_path / "cursor").exists()
+    assert "once that cell answers" in result.stderr and not (tmp_path / "cursor").exists()
 
 
 async def test_a_page_says_when_only_a_silent_cell_may_have_more(postgres_server, tmp_path):
@@ -72,8 +75,34 @@ async def test_a_page_says_when_only_a_silent_cell_may_have_more(postgres_server
         assert [(await page(limit)).awaits_cell for limit in (1, 1000)] == [False, True]
 
 
-@pytest.mark.xfail(raises=ServiceUnavailable, strict=True, reason="new-follower-needs-every-cell")
-async def test_a_follower_can_begin_while_a_cell_is_away(postgres_server, tmp_path):
-    async with running_cells(postgres_server, tmp_path, 2) as (rig, _):
-        rig.db.cell(1).pool.note_silence(True)
-        assert await feed.now(rig.db)
+@pytest.mark.slow
+def test_a_follower_can_begin_while_a_cell_is_away_and_misses_none_of_its_events(start_cluster):
+    def details():
+        nonlocal cursor
+        page = cluster.client.get("/v1/events", after=cursor)
+        cursor = page["cursor"]
+        seen.extend(event["detail"] for event in page["events"])
+        return seen
+
+    async def tell(detail):
+        async def work(tx):
+            tx.events.append(Event("catalogue.restored", detail=detail))
+
+        with closing(Database(cluster.url_of(1), "test", size=1)) as db:
+            await db.run(work)
+
+    def told():
+        rows = cluster.sql("SELECT news FROM bulletins", cell=0)
+        return rows and json.loads(bytes(rows[0]["news"]))[-1]
+
+    cluster, seen = start_cluster(grid="[stores.A]", cells=2), []
+    asyncio.run(tell("long before"))
+    for _ in range(2):
+        earlier = told()
+        cluster.wait_until(lambda earlier=earlier: told() not in (None, earlier))
+    with cluster.held("cell1-steward"):
+        asyncio.run(tell("unheard of"))
+        with cluster.held("cell1-catalogue"):
+            cursor = cluster.client.get("/v1/events", after="now")["cursor"]
+    cluster.wait_until(lambda: "unheard of" in details())
+    assert "long before" not in seen

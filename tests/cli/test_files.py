@@ -17,6 +17,7 @@ from kestrel.client.stores import StoreFailure, Stores
 from kestrel.client.upload import Upload
 from kestrel.model.errors import DataIdentifierNotFound, ServiceUnavailable
 from kestrel.model.names import Did
+from tests.support.stored import name_first
 
 GRID = """
 [stores.HOME]
@@ -50,7 +51,7 @@ def upload(cluster, run, store="HOME", **options):
 
 
 def stored(cluster, store, name):
-    return [path for path in cluster.store_files(store) if path.name.startswith(f"{name}.")]
+    return [path for path in cluster.store_files(store) if name_first(path).startswith(f"{name}.")]
 
 
 def test_a_folder_comes_back_as_it_went(cluster, run):

@@ -5,6 +5,7 @@ import shutil
 import subprocess
 import sys
 import tempfile
+import zipfile
 from configparser import ConfigParser
 from pathlib import Path
 
@@ -84,6 +85,16 @@ def test_the_main_job_works_and_a_bare_client_can_use_it(user, origin):
         user.run(f"{kestrel} check")
     finally:
         user.run(f"{kestrel} down")
+
+
+def test_the_wheel_has_every_file_of_the_package_and_of_a_deployment(user):
+    source = user.home / "source"
+    with zipfile.ZipFile(*user.home.glob("dist/*.whl")) as wheel:
+        packed = set(wheel.namelist())
+    assert {str(path.relative_to(source / "src")) for path in source.glob("src/**/*") if path.is_file()} <= packed
+    shared = user.home / "client/share/kestrel"
+    assert set(os.listdir(shared)) == set(os.listdir(source / "deploy")) - {"make_venv.py"}
+    assert os.access(shared / "kestrel-checksum", os.X_OK)
 
 
 def test_the_client_alone_is_small_and_says_what_the_server_needs(user):

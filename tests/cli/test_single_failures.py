@@ -16,6 +16,7 @@ from kestrel.client.naming import name_files
 from kestrel.client.stores import Stores
 from kestrel.model.errors import DataIdentifierNotFound, ServiceUnavailable
 from kestrel.model.names import Did
+from tests.support.stored import rglob_at
 
 GRID = """
 [stores.HOME]
@@ -98,7 +99,7 @@ def test_a_download_is_synced_before_it_gets_its_name(cluster, run, monkeypatch)
 def test_a_download_with_the_right_adler32_and_another_md5_is_not_saved(cluster, tmp_path):
     (path := tmp_path / "edited").write_bytes(b"cut=121\n")
     cluster.client.upload(path, to="HOME", dataset="demo:edits")
-    for stored in cluster.store_root("HOME").rglob("edited.*"):
+    for stored in rglob_at(cluster.store_root("HOME"), "edited.*"):
         stored.write_bytes(b"cut=202\n")
     [reason] = cluster.client.download("demo:edited", to=tmp_path / "out").failed.values()
     assert "not the MD5 that is registered" in reason

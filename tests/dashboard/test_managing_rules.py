@@ -138,3 +138,36 @@ def test_a_refresh_keeps_what_is_being_typed(page):
     page.wait_for_function("(element) => !element.isConnected", arg=earlier, timeout=60_000)
     page.keyboard.type("rd")
     expect(box).to_have_value("half a word")
+
+
+def test_waiting_rules_are_approved_denied_and_withdrawn(cluster, page, did):
+    asked = [cluster.client.add_rule(did, where=where, ask_approval=True).id for where in ("B", "C", "B|C")]
+    page.goto(f"/ui/#/rule?id={asked[2]}")
+    expect(page.locator("main")).to_contain_text("It waits for approval by an administrator.")
+    press(page, "Withdraw")
+    rows = [page.get_by_role("row").filter(has_text=id_[:8]) for id_ in asked]
+    rows[0].get_by_role("button", name="Approve").click()
+    expect(rows[0]).to_have_count(0)
+    rows[1].get_by_label("Reason for a denial").fill("<b>no</b> room")
+    rows[1].get_by_role("button", name="Deny").click()
+    expect(page.locator("main")).to_contain_text("No rule waits for approval.")
+    assert [one.id for one in cluster.client.rules(did) if one.id in asked] == asked[:1]
+    assert "<b>no</b> room" in cluster.cli("history", did).stdout
+
+
+def test_an_exception_is_asked_for_and_approved_and_a_campaign_is_undone(cluster, page, did):
+    cluster.client.put("/v1/campaigns/cold", {"dids": [did], "notice": "30d", "reason": "<i>unread</i>"})
+    page.goto("/ui/#/datasets")
+    page.get_by_role("link", name="Lifetime campaigns").click()
+    expect(page.locator("main")).to_contain_text("<i>unread</i>")
+    page.get_by_role("link", name="cold").click()
+    page.get_by_label("Keep until").fill("2099-06-01")
+    page.get_by_label("Because").fill("my thesis")
+    press(page, "Ask to keep")
+    press(page, "Approve")
+    expect(page.locator("main")).not_to_contain_text("my thesis")
+    page.get_by_role("link", name="cold").click()
+    expect(page.locator("main")).to_contain_text(re.compile("2099-0[56]-"))
+    press(page, "Undo the campaign")
+    expect(page.locator("main")).to_contain_text("undone")
+    assert [one["stage"] for one in cluster.json("campaign", "show", "cold")] == ["spared"]

@@ -190,6 +190,38 @@ async def test_a_slow_server_gets_many_connections():
     assert await connections_for_a_burst(1, starved=False) > 20
 
 
+async def test_requests_that_hang_do_not_hold_up_the_others_of_a_busy_process(monkeypatch):
+    """As copies from a hung source do. A busy process finds all its handshakes slow. Time is counted in ticks."""
+    http, ended, note = Http(None, lambda: 0.04), asyncio.Event(), Pool.note_handshake
+
+    async def serve(reader, writer):
+        with suppress(asyncio.IncompleteReadError, ConnectionError):
+            while b"hangs" not in await reader.readuntil(b"\r\n\r\n"):
+                writer.write(HELLO)
+            await ended.wait()
+        writer.close()
+
+    async def fetch(path):
+        with await http.send("GET", url + path, {}, 60) as reply:
+            return await reply.read(5)
+
+    async with await asyncio.start_server(serve, "127.0.0.1", 0) as server:
+        url = f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}/"
+        pool = http.way_to(url)[0]
+        pool.note_handshake(0.002)
+        monkeypatch.setattr(Pool, "note_handshake", lambda pool, _: note(pool, 0.1))
+        await fetch("first")
+        asked = [asyncio.create_task(fetch("hangs" if number % 4 == 3 else "quick")) for number in range(240)]
+        await asyncio.gather(*(one for number, one in enumerate(asked) if number % 4 != 3))
+        ticks = pool._ticks
+        for one in asked:
+            one.cancel()
+        ended.set()
+        await asyncio.gather(*asked, return_exceptions=True)
+        await http.close()
+    assert ticks < 200
+
+
 async def handshakes_in_a_second(each_takes, *, answering):
     """At a pool with a long queue, whose origin once shook hands in 2 ms. Its timer is ticked by hand."""
     pool, opened = Pool(), 0

@@ -1,8 +1,10 @@
 """Checks and deletions that come together go as lists, in every dialect, and whatever is unusual is handed back."""
 
 import asyncio
+import gc
 import secrets
 import time
+import weakref
 import zlib
 from collections import Counter
 from contextlib import asynccontextmanager
@@ -73,6 +75,37 @@ async def test_no_usual_file_has_a_request_by_itself(driver, sites, alone, name)
     assert all(await asyncio.gather(*(driver.delete(store, path, expires) for path in paths)))
     assert not any((site.root / folder).iterdir())
     assert alone.keys() == {"PROPFIND"} and alone["PROPFIND"] <= 1 + len(paths) // lists.AT_ONE_DOOR
+
+
+async def until_freed(references):
+    async def freed():
+        gc.collect()
+        return not any(one() for one in references)
+
+    assert references and await eventually(freed)
+
+
+async def test_a_connection_whose_last_request_was_a_listed_deletion_is_freed_when_it_closes(driver, sites, alone):
+    (site := sites["plain"]).plant(path := f"demo/{secrets.token_hex(4)}", DATA)
+    assert await driver.delete(site.store, path, time.time() + 60)
+    connections = [weakref.ref(one) for pool in driver.session.http._pools.values() for one in pool.members]
+    assert not alone["DELETE"]
+    await driver.session.http.close()
+    await until_freed(connections)
+
+
+async def test_the_error_of_a_whole_list_is_freed(driver, sites, monkeypatch):
+    async def fail(*_):
+        raise StorageError("no answer", store=None, kind=Failure.UNREACHABLE)
+
+    async def delete():
+        try:
+            await driver.delete(sites["plain"].store, "demo/none", time.time() + 60)
+        except StorageError as error:
+            return weakref.ref(error)
+
+    monkeypatch.setattr(lists._Asking, "run", fail)
+    await until_freed(await asyncio.gather(delete(), delete()))
 
 
 @pytest.mark.parametrize("name", STORES)
@@ -260,3 +293,15 @@ async def test_nor_is_another_opened_when_that_has_closed(driver, monkeypatch):
     async with answering(lambda *_: asyncio.sleep(0, 200), StoreKind.XROOTD) as (store, seen):
         assert not await driver.passes(store, "a", FACTS)
     assert seen == [(0, "PROPFIND", "/m")]
+
+
+async def test_a_listed_request_that_was_one_too_many_waits_as_long_as_it_is_asked_to(driver):
+    times = []
+
+    async def answer(*_):
+        times.append(time.monotonic())
+        return 200 if times[1:] else "429 Too Many\r\nRetry-After: 1\r\nServer:"
+
+    async with answering(answer) as (store, _):
+        assert await driver.delete(store, "a", time.time() + 600)
+    assert times[1] - times[0] > 0.99

@@ -15,6 +15,7 @@ from tests.support.cluster import wait_until
 from tests.support.early_writes import lying_in, require_writes_to_outlast_failures
 from tests.support.rucio import Rucio, RucioError
 from tests.support.standins import Issuer
+from tests.support.stored import rglob_at
 from tests.support.xrootd import make_marker, running_xrootd
 
 pytestmark = pytest.mark.slow
@@ -100,7 +101,7 @@ def test_a_store_gets_no_marker_and_no_upload_until_its_site_has_shown_its_disk(
         for options in {}, {"register_after_upload": True}, {"no_register": True}:
             with pytest.raises(RucioError):
                 rucio.upload([item | options])
-        assert not list(site.root.rglob("unmounted*")) and not cluster.sql("SELECT FROM dids WHERE name = 'unmounted'")
+        assert not rglob_at(site.root, "unmounted*") and not cluster.sql("SELECT FROM dids WHERE name = 'unmounted'")
 
         make_marker(site, ".kestrel-mounted")
         cluster.cli("store", "set", "BARE", "--settling", "0s")

@@ -15,6 +15,7 @@ from tests.support.cluster import wait_until
 from tests.support.early_writes import lying_in, require_writes_to_outlast_failures
 from tests.support.rucio import Rucio, RucioError
 from tests.support.seaweed import KEYS, Seaweed
+from tests.support.stored import glob_at
 
 pytestmark = pytest.mark.slow
 
@@ -69,7 +70,7 @@ def upload(cluster, folder, dataset, store, sizes=SIZES):
 
 
 def contents(root, dataset):
-    return sorted(path.read_bytes() for path in root.glob(f"demo/*/{dataset}-*"))
+    return sorted(path.read_bytes() for path in glob_at(root, f"demo/*/{dataset}-*"))
 
 
 def move(cluster, dataset, store, left):
@@ -77,7 +78,7 @@ def move(cluster, dataset, store, left):
     cluster.cli("rule", "add", f"demo:{dataset}", "--where", store, "--wait", timeout=LONG)
     for rule in before:
         cluster.client.remove_rule(rule)
-    wait_until(lambda: not list(left.glob(f"demo/*/{dataset}-*")), LONG, every=0.2)
+    wait_until(lambda: not glob_at(left, f"demo/*/{dataset}-*"), LONG, every=0.2)
 
 
 def ticket_for(cluster, name, data, **otherwise):
@@ -116,7 +117,7 @@ def test_files_are_uploaded_read_copied_every_way_and_deleted(cluster, server, b
     left = bucket
     for store, root in (("BACK", cluster.store_root("BACK")), ("SECOND", second), ("S3", bucket)):
         move(cluster, "up", store, left)
-        wait_until(lambda root=root: len(list(root.glob("demo/*/up-*"))) == len(files), LONG)  # Scratch copies go.
+        wait_until(lambda root=root: len(glob_at(root, "demo/*/up-*")) == len(files), LONG)  # Scratch copies go.
         assert contents(root, "up") == sorted(files.values())
         left = root
     assert second.unfinished() == []
@@ -130,8 +131,8 @@ def test_the_stock_client_uploads_and_downloads(bucket, rucio, tmp_path, options
     rucio.cli("download", "--dir", tmp_path, f"ann:{path.name}")
     assert (tmp_path / "ann" / path.name).read_bytes() == data
     if options:  # The client's object goes once its copy is saved.
-        wait_until(lambda: len(bucket.glob(f"ann/*/{path.name}.*")) == 1, LONG, every=0.2)
-    assert [one.read_bytes() for one in bucket.glob(f"ann/*/{path.name}.*")] == [data]
+        wait_until(lambda: len(glob_at(bucket, f"ann/*/{path.name}.*")) == 1, LONG, every=0.2)
+    assert [one.read_bytes() for one in glob_at(bucket, f"ann/*/{path.name}.*")] == [data]
 
 
 def test_what_the_stock_client_wrote_outlasts_failed_registrations(bucket, rucio, tmp_path):
@@ -152,7 +153,7 @@ def test_an_upload_that_is_not_as_stated_is_never_listed(cluster, server, bucket
     ticket = ticket_for(cluster, f"wrong-{wrong}", data, **stated.get(wrong, {}))
     assert server.http.put(ticket["url"], data[::-1] if "bytes" in wrong else data).ok
     assert outcome_of(cluster, ticket) == "failed"
-    wait_until(lambda: not bucket.glob(f"demo/*/wrong-{wrong}.*"), LONG, every=0.2)
+    wait_until(lambda: not glob_at(bucket, f"demo/*/wrong-{wrong}.*"), LONG, every=0.2)
 
 
 def test_an_object_is_not_registered_on_the_word_of_its_label(cluster, bucket):
@@ -177,7 +178,7 @@ def test_wrong_bytes_that_were_pending_go_and_free_their_name(cluster, server, b
         cluster.cli("store", "set", "S3", "--write")
     assert outcome_of(cluster, ticket) == "failed"
     assert not cluster.sql("SELECT FROM dids WHERE name = 'changed' AND state = 'registered'")
-    wait_until(lambda: not bucket.glob("demo/*/changed.*"), LONG, every=0.2)
+    wait_until(lambda: not glob_at(bucket, "demo/*/changed.*"), LONG, every=0.2)
 
 
 def test_an_upload_that_is_never_claimed_is_listed(cluster, server, bucket):
@@ -209,7 +210,7 @@ def test_its_own_dumps_lead_to_repair_and_to_cleaning(cluster, server, tmp_path)
     cluster.cli("store", "set", "AUDITED", "--exclusive")
     files = upload(cluster, tmp_path, "audited", "HOME", [1000] * 3)
     cluster.cli("rule", "add", "demo:audited", "--where", "AUDITED", "--wait", timeout=LONG)
-    bucket.glob("demo/*/audited-*")[0].unlink()
+    glob_at(bucket, "demo/*/audited-*")[0].unlink()
     dark = bucket.plant("demo/0/dark", b"dark")
     bucket.plant_part("demo/0/abandoned", b"part")
     new = {"did": "demo:open", "bytes": 1, "adler32": "00000001"}

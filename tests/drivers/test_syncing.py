@@ -1,10 +1,12 @@
 """A sync over root://, at real XRootD and at its stand-in."""
 
+import asyncio
 import os
 import secrets
 import tempfile
 import zlib
 from dataclasses import replace
+from itertools import groupby
 from pathlib import Path
 from unittest.mock import AsyncMock
 
@@ -12,7 +14,9 @@ import pytest
 
 from kestrel.launcher.processes import unprivileged
 from kestrel.model.stores import StoreKind
+from kestrel.standin.disk import SYNCED
 from kestrel.storage.errors import StorageError
+from kestrel.storage.root.connection import Connection
 from tests.support.standins import Standins, speaking
 from tests.support.xrootd import running_xrootd, running_xrootd_cluster
 
@@ -128,10 +132,39 @@ async def test_a_sync_leaves_nothing_behind(driver, site):
     assert set(site.root.rglob("*")) == before
 
 
+async def test_a_server_answers_in_turn(driver, site):
+    assert await driver.sync(site.store, await written(driver, site.store), len(DATA), yes())
+    assert not driver._syncs._one_by_one
+
+
 async def test_a_port_that_speaks_only_https_fails_that_part_of_the_trial(driver, issuer, tmp_path):
     with Standins(tmp_path, issuer, {"X": speaking("xrootd-5.9", speaks_root=False)}) as standins:
         found = await driver.abilities(as_xrootd(standins["X"]).store)
     assert found.moves_safely and not found.syncs_on_request and "over root://" in found.sync_problem
+
+
+async def test_a_sync_takes_two_round_trips(driver, issuer, tmp_path, monkeypatch):
+    """Nothing is awaited between the requests of one round trip."""
+    trips, ask, loop = [], Connection.ask, asyncio.get_running_loop()
+
+    def noted(self, verb, *rest):
+        loop.call_soon(trips.append, None)
+        trips.append(verb)
+        return ask(self, verb, *rest)
+
+    with Standins(tmp_path, issuer, {"X": speaking("xrootd-5.9")}) as standins:
+        path = await written(driver, store := standins["X"].store)
+        assert await driver.sync(store, path, len(DATA), yes())
+        monkeypatch.setattr(Connection, "ask", noted)
+        assert await driver.sync(store, path, len(DATA), yes())
+    assert [len(list(verbs)) for sent, verbs in groupby(trips, bool) if sent] == [1, 5]
+
+
+async def test_a_sync_that_overtakes_its_truncation_does_not_count(driver, issuer, tmp_path):
+    with Standins(tmp_path, issuer, {"X": speaking("xrootd-5.9", puts_off_truncation=True)}) as standins:
+        path = await written(driver, store := standins["X"].store)
+        assert await driver.sync(store, path, len(DATA), yes())
+        assert SYNCED in os.listxattr(standins["X"].root / path)
 
 
 async def test_a_connection_that_a_restart_has_closed_is_replaced(driver, issuer, tmp_path):

@@ -8,6 +8,7 @@ import pytest
 from kestrel.launcher.planning.certificates import Authority
 from kestrel.launcher.processes import unprivileged
 from tests.support.cluster import wait_until
+from tests.support.stored import glob_at, name_first
 from tests.support.xrootd import running_xrootd_cluster, wait_for_marker
 
 pytestmark = pytest.mark.slow
@@ -42,7 +43,9 @@ def test_a_data_server_that_has_lost_its_mount_gets_no_marker_and_no_file_on_it_
         refusal = cluster.cli("register", manifest, "--at", "BARE", check=False)
         assert refusal.returncode and "lost its mount" in refusal.stdout + refusal.stderr
         cluster.cli("rule", "add", "demo:bare", "--where", "BARE", "--wait", timeout=300)
-        assert len({path.name.partition(".")[0] for path in servers[1].site.root.glob("demo/*/bare-*")}) == 20
+        assert (
+            len({name_first(path).partition(".")[0] for path in glob_at(servers[1].site.root, "demo/*/bare-*")}) == 20
+        )
 
         cluster.kill("verifier")  # The next one calls the roll at once.
         time.sleep(8)

@@ -16,6 +16,7 @@ from kestrel.launcher.planning.certificates import Authority
 from tests.support.cluster import wait_until
 from tests.support.early_writes import lying_in, require_writes_to_outlast_failures
 from tests.support.rucio import Rucio
+from tests.support.stored import glob_at, name_first
 from tests.support.xrootd import running_xrootd_cluster, wait_for_marker, xrdcp
 
 pytestmark = pytest.mark.slow
@@ -53,7 +54,7 @@ def upload(cluster, folder, dataset, store, sizes):
 
 
 def paths(root, dataset):
-    return {path.name.partition(".")[0]: path for path in root.glob(f"demo/*/{dataset}-*")}
+    return {name_first(path).partition(".")[0]: path for path in glob_at(root, f"demo/*/{dataset}-*")}
 
 
 def contents(roots, dataset):
@@ -62,7 +63,7 @@ def contents(roots, dataset):
 
 def wait_for_one_copy_each(roots, dataset, files):
     """A large file is copied within its store before another copy is deleted. That second copy goes soon after."""
-    wait_until(lambda: sum(len(list(root.glob(f"demo/*/{dataset}-*"))) for root in roots) == len(files), LONG)
+    wait_until(lambda: sum(len(glob_at(root, f"demo/*/{dataset}-*")) for root in roots) == len(files), LONG)
     assert contents(roots, dataset) == files
 
 
@@ -173,7 +174,7 @@ def test_an_upload_url_writes_at_one_server_and_cannot_hide_the_replica(cluster,
     assert [put(through_redirector, b"other") for _ in range(3)] == [403] * 3
     url = cluster.cli("replica", "urls", "demo:once").stdout.strip()
     assert [requests.get(url, verify=cluster.ca_file, timeout=60).content for _ in range(3)] == [b"first"] * 3
-    own = [path for root in roots(servers) for path in root.glob("demo/*/once.*") if path.name not in ticket["url"]]
+    own = [path for root in roots(servers) for path in glob_at(root, "demo/*/once.*") if path.name not in ticket["url"]]
     assert [path.read_bytes() for path in own] == [b"first"]
 
 

@@ -12,7 +12,8 @@ from msgspec import structs
 from msgspec.structs import replace
 
 from tests.faults.record import NEVER, BareEvent, Call, Damage, Directories, Fault, Kept, OnDisk, Rejoined, StoreEvent
-from tests.faults.terms import ERASURE_WINDOW
+from tests.faults.terms import ERASURE_WINDOW, object_of
+from tests.support.stored import name_first
 
 LONGEST_WAIT = 90  # The census outwaits a clock that was this many seconds ahead.
 TIMERS = 40  # Seconds after a call in which Kestrel may still begin a wait for it.
@@ -22,12 +23,12 @@ THE_END = Call("", "", {}, 1e18)  # Stands for the look at the disks, or at a wh
 
 
 def file_of(path):
-    return path.rpartition("/")[2].partition(".")[0]
+    return name_first(object_of(path)).partition(".")[0]
 
 
 def cell_in(path):
     """A path's suffix begins with its file's id."""
-    return int(path.rpartition(".")[2].partition("-")[0], 16) >> 48
+    return int(name_first(object_of(path)).rpartition(".")[2].partition("-")[0], 16) >> 48
 
 
 def cell_of_event(event):

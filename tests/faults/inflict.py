@@ -45,7 +45,7 @@ from tests.support.nodes import Nodes
 
 REJOIN_SECONDS = 180
 _OF_A_NODE = ["catalogue", "patroni", "etcd", "watchdog"]
-_OF_THE_API = ["api", "registrar"]
+_OF_THE_API = ["api", "registrar", "finder"]
 
 
 @contextmanager

@@ -11,6 +11,7 @@ from tests.faults.history import Contradiction, file_of
 from tests.faults.record import NEVER
 from tests.faults.side_stories import SideStories
 from tests.faults.user import SCOPE
+from tests.support.stored import glob_at
 
 WRITE_OFFS_A_SECOND = 0.4
 
@@ -43,7 +44,7 @@ class OperatorStories(SideStories):
         if not (path := await self._upload_sole_copy(name, store, content)):
             return
         if not (intact := self._rng.random() < 0.6):
-            for written in (self._roots[store] / path).parent.glob(f"{name}.*"):
+            for written in glob_at((self._roots[store] / path).parent, f"{name}.*"):
                 written.unlink(missing_ok=True)
         did = f"{SCOPE}:{name}"
         about = {"file": name, "store": store, "intact": intact, "facts": [len(content), zlib.adler32(content)]}

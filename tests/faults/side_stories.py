@@ -10,6 +10,7 @@ from itertools import combinations
 from tests.faults.session import path_of
 from tests.faults.user import FRIEND, OWNER, SCOPE
 from tests.faults.workload import SMALL, Workload
+from tests.support.stored import glob_at
 
 CROWD = 50  # Rules on one dataset.
 CONTESTANTS = 5  # Uploads that compete for one limit.
@@ -110,7 +111,7 @@ class SideStories(Workload):
         name, store, content = self._name("sole"), self._rng.choice(list(self._roots)), os.urandom(1000)
         if not (path := await self._upload_sole_copy(name, store, content)):
             return
-        for written in (self._roots[store] / path).parent.glob(f"{name}.*"):  # The client's, and Kestrel's copy of it.
+        for written in glob_at((self._roots[store] / path).parent, f"{name}.*"):  # The client's, and Kestrel's copy.
             written.unlink(missing_ok=True)
         for _ in range(15):
             report = {"replicas": [{"did": f"{SCOPE}:{name}", "store": store}]}

@@ -45,8 +45,8 @@ async def upload(issuer, store, data, way):
     async def allowed():
         return True
 
-    async def ask_unless_omitted(self, verb, *rest):
-        return b"" if verb in way.omitted else await ask(self, verb, *rest)
+    def ask_unless_omitted(self, verb, *rest):
+        return asyncio.sleep(0, b"") if verb in way.omitted else ask(self, verb, *rest)
 
     await driver.put(store, "new/folder/client", len(data), chunks)
     moved = await driver.seal(store, "new/folder/client", "other/folder/final", way.seal)

@@ -1,5 +1,7 @@
 """The settings of a run that are not the defaults. They are the waits that would otherwise take hours or days."""
 
+import re
+
 GRACE = 6
 ERASURE_WINDOW = 5
 UPLOAD_WINDOW = 30
@@ -21,3 +23,8 @@ SETTINGS = {
 def path_of_part(path, write):
     """What a client's URL at S3 can write. It is the object itself unless the URL names a multipart upload."""
     return f"{path}-{write.encode().hex()}" if write else path
+
+
+def object_of(path):
+    """Undoes `path_of_part`. Only the object's own path tells its file."""
+    return re.sub("-[0-9a-f]{40,}$", "", path)

@@ -7,7 +7,7 @@ import pytest
 from tests.faults.checker import judge
 from tests.faults.history import History
 from tests.faults.record import Call, Damage, Fault, OnDisk, StoreEvent
-from tests.faults.terms import ARCHIVE_DELAY, DRAINED, ERASURE_WINDOW, GRACE, TIGHT_QUOTA, UPLOAD_WINDOW
+from tests.faults.terms import ARCHIVE_DELAY, DRAINED, ERASURE_WINDOW, GRACE, TIGHT_QUOTA, UPLOAD_WINDOW, path_of_part
 
 SIZE, SUM = TIGHT_QUOTA * 2 // 3, 0xABC
 PATHS = {"A": "run/0/f.1-a", "B": "run/0/f.1-b"}
@@ -472,3 +472,20 @@ def test_a_lost_mount_excuses_a_read_only_as_far_as_the_clocks_may_differ(unmoun
     read = Call("get", "get", {"file": "f", "store": "A", "path": PATHS["A"]}, 8, 8.1, 404, [0, 1])
     history = History([*STORY, read, Fault("unmounted", "store", "host", unmounted_at, 2, "A")], slack=0.1)
     assert ("P1 a read gives the file's bytes" not in judge(history).breaches) == excused
+
+
+@pytest.mark.parametrize("path", ["run/0/f.1-0123456789afffff", "run/0/1-8123456789afffff-1.f"])
+@pytest.mark.parametrize(("adler32", "promises"), [(SUM, set()), (SUM + 1, {"P1", "P4"})])
+def test_an_object_has_the_bytes_of_the_part_that_it_was_completed_from(path, adler32, promises):
+    part, sealed = path_of_part(path, "an upload's id, as long as a store's"), path.replace("fffff", "00000")
+    (shown := listing(3, "A")).answer[0]["rses"]["A"] = [sealed]
+    record = [
+        STORY[0],
+        Call("put", "put", {"file": "f", "store": "A", "path": part}, 0.5, 1.1, 200),
+        StoreEvent(1, "A", "put", part, SIZE, adler32, "ok"),
+        StoreEvent(1.5, "A", "move", sealed, SIZE, adler32, "ok", source=part),
+        STORY[2],
+        shown,
+        OnDisk("A", sealed, SIZE, adler32, 1.5),
+    ]
+    assert {promise.split()[0] for promise in judge(History(record)).breaches} == promises

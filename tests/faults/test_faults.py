@@ -1,4 +1,4 @@
-"""A short run of the fault test. docs/promises.md says how to make a long one."""
+"""A short run of the fault test. docs/testing.md says how to make a long one."""
 
 import warnings
 from itertools import product

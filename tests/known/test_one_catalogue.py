@@ -1,7 +1,6 @@
 """Open bugs of rules, accounts and history, which the catalogue's own steps show."""
 
 from datetime import timedelta
-from types import SimpleNamespace
 
 import pytest
 
@@ -13,14 +12,6 @@ from tests.catalogue import conftest, test_webhooks
 from tests.support.rule_steps import sql
 
 rig = conftest.rig
-
-
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="k37-accounts-miscount")
-async def test_a_read_counts_though_its_api_process_is_killed(rig):
-    dataset = await rig.create("read")
-    notes = ReadNotes(SimpleNamespace(db=rig.db))
-    notes.noted[dataset.to_bytes(8)] += 1  # All that a look-up does before it answers.
-    assert await sql(rig, "SELECT datasets FROM read_batches") == [([dataset],)]
 
 
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="k55-dead-webhook-keeps-all-history")
@@ -42,3 +33,13 @@ async def test_a_rule_within_its_quota_is_accepted_however_wide_its_container(ri
     await rig.attach("all", *"abcd")
     [outcome] = await rig.db.run(lambda tx: rules.add(tx, [rig.request("all", "A")]))
     assert isinstance(outcome, rules.Accepted)
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="k37-read-with-no-cell-and-no-disk")
+async def test_a_read_counts_though_no_cell_took_it_and_its_machine_is_lost(rig, monkeypatch):
+    dataset = await rig.create("read")
+    monkeypatch.setattr(rig.db.pool, "silent", True)
+    await ReadNotes(rig.context).note([(dataset.to_bytes(8), 1)])  # This machine has no folder.
+    rig.db.pool.silent = False
+    await ReadNotes(rig.context).deliver()
+    assert await sql(rig, "SELECT datasets FROM read_batches") == [([dataset],)]

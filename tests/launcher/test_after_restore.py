@@ -17,6 +17,7 @@ from kestrel.launcher.errors import LaunchError
 from kestrel.launcher.planning.plan import Plan
 from kestrel.launcher.restoring import restore, restore_source
 from kestrel.model.errors import CannotAuthenticate, DataIdentifierNotFound, ServiceUnavailable
+from tests.support.stored import rglob_at
 
 GRID = """
 [stores.A]
@@ -48,7 +49,7 @@ def upload(client, folder, dataset, *names, to="A"):
 
 
 def on_disk(cluster, name):
-    return [store for store in cluster.stores if any(cluster.store_root(store).rglob(f"{name}.*"))]
+    return [store for store in cluster.stores if any(rglob_at(cluster.store_root(store), f"{name}.*"))]
 
 
 def names_in(cluster, dataset):

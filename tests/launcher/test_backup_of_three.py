@@ -6,10 +6,10 @@ from datetime import UTC, datetime
 import pytest
 
 from kestrel.launcher.archive.folder import series_in
-from kestrel.launcher.processes.ports import free_ports
 from tests.launcher.test_deploy import write
 from tests.support.backups import Ledger, now
 from tests.support.cluster import Cluster, wait_until
+from tests.support.ports import for_cluster_file
 
 pytestmark = pytest.mark.slow
 
@@ -31,7 +31,7 @@ runs = ["api", "daemons", "stores"]
 
 
 def test_the_backup_follows_a_failover_and_outlives_all_three_machines(tmp_path, start_cluster):
-    ports = zip(("api", "postgres", "patroni", "etcd", "etcd_peer", "stores"), free_ports(6), strict=True)
+    ports = for_cluster_file().items()
     home = write(tmp_path, MACHINES.format(tmp_path) + "".join(f"{name} = {port}\n" for name, port in ports))
     machines = [Cluster(home.machine(f"127.0.0.{last}").root) for last in (11, 12, 13)]
     one, parts = machines[0], ("catalogue", "etcd", "watchdog", "backup")

@@ -29,7 +29,7 @@ CALLERS = 4
 
 
 @contextmanager
-def callers(cluster, url):
+def callers(cluster, url, machine=None):
     """Each makes datasets, which fails if it is done twice, and reads them back. Yields a wait for some more."""
     over, run, made, token = threading.Event(), uuid4().hex, Counter(), cluster.client.token()
 
@@ -58,18 +58,19 @@ def callers(cluster, url):
             over.set()
     for each in running:
         each.result()
-    assert len(cluster.sql("SELECT FROM dids WHERE name LIKE %s", [f"{run}-%"])) == made.total()
+    assert len((machine or cluster).sql("SELECT FROM dids WHERE name LIKE %s", [f"{run}-%"])) == made.total()
 
 
 def test_no_call_fails_in_a_failover(cluster):
-    primary, standby, _ = (nodes := Nodes(cluster)).settle()
-    waiting = "SELECT FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND query LIKE '%%note_commit%%'"
-    with callers(cluster, cluster.url) as go_on:
+    primary, _, _ = (nodes := Nodes(cluster)).settle()
+    waiting = "SELECT FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND query LIKE '%note_commit%'"
+    # A new connection could try the paused standby first, for so long that it is replaced.
+    with callers(cluster, cluster.url) as go_on, psycopg.connect(nodes.admin_url(primary), autocommit=True) as admin:
 
         def kill_amid_a_commit():
-            with cluster.paused(standby):
+            with cluster.paused(nodes.view().synchronous):
                 time.sleep(0.1)
-                if caught := cluster.sql(waiting):
+                if caught := admin.execute(waiting).rowcount:
                     cluster.kill(primary)
             return caught
 

@@ -3,12 +3,12 @@
 import os
 import signal
 import subprocess
+from collections import Counter
 from contextlib import ExitStack, contextmanager, suppress
 from types import SimpleNamespace
 
 import psycopg
 import pytest
-from patroni.postgresql import PgIsReadyStatus
 from patroni.postgresql.config import ConfigWriter
 
 from kestrel.launcher.ha import naming
@@ -26,11 +26,13 @@ class Etcd:
     def __init__(self):
         self.version, self.before_write = 0, lambda standby: None
         self._client, self.client_path, self.counts_stand_at = self, "/service/kestrel/".__add__, {}
+        self.starts = Counter(dict.fromkeys((OWN, OLD, NEW), 1))
         self.put(OWN, None)
 
     def get_cluster(self, path):
         said = dict.fromkeys((OWN, OLD, NEW), self.version) | self.counts_stand_at
-        return [{"key": self.client_path(f"counted/{name}"), "value": value} for name, value in said.items()]
+        keys = [{"key": self.client_path(f"counted/{name}"), "value": value} for name, value in said.items()]
+        return keys + [{"key": self.client_path(f"starts/{n}"), "mod_revision": at} for n, at in self.starts.items()]
 
     def put(self, leader, standby):
         self.version += 1
@@ -40,6 +42,10 @@ class Etcd:
     def write_sync_state(self, leader, standbys, quorum, version):
         self.before_write(standby := standbys and standbys[0])
         return self.put(leader, standby) if version == self.version else None
+
+    def name_standby(self, leader, standby, version, start):
+        self.before_write(standby)
+        return self.put(leader, standby) if (version, start) == (self.version, self.starts[standby]) else None
 
 
 class Primary:
@@ -65,9 +71,6 @@ class Primary:
 
     def reload(self):
         return self.db.execute("SELECT pg_reload_conf()")
-
-    def pg_isready(self):
-        return PgIsReadyStatus(subprocess.run([binaries.program("pg_isready"), "-q", "-d", self._url]).returncode)
 
     def get_member(self, name, fallback_to_leader):
         return name in self.statuses and SimpleNamespace(
@@ -215,6 +218,22 @@ def test_a_standby_that_lacks_an_acknowledged_commit_is_not_named(primary):
     primary.settle_on(NEW)
 
 
+def test_a_standby_that_starts_again_while_it_is_being_named_must_first_confirm_anew(primary):
+    """Its disk may have stepped back, and its earlier sender is still listed."""
+
+    def starts_again(standby):
+        stack.enter_context(primary.paused(NEW))
+        primary.dcs.starts[standby] += 1
+        primary.dcs.before_write = lambda standby: None
+
+    with ExitStack() as stack:
+        begin_to_move(primary)
+        primary.dcs.before_write = starts_again
+        wait_until(lambda: primary.round() and primary.dcs.starts[NEW] > 1)
+        assert {primary.round() for _ in range(5)} == {OLD}
+    primary.settle_on(NEW)
+
+
 def test_no_name_moves_before_the_server_has_taken_the_setting(primary):
     primary.follow(NEW)
     primary.members = [SimpleNamespace(name=NEW, is_running=True, nosync=False)]
@@ -224,6 +243,18 @@ def test_no_name_moves_before_the_server_has_taken_the_setting(primary):
         assert primary.round() == OLD
     finally:
         postmaster.resume()
+
+
+def test_a_name_moves_while_the_server_is_slow_to_take_connections(primary):
+    """As when hundreds of processes find a new primary at once, and try again for as long as it has no standby."""
+    primary.follow(NEW)
+    primary.members = [SimpleNamespace(name=NEW, is_running=True, nosync=False)]
+    primary.db.execute("ALTER SYSTEM SET pre_auth_delay = 10")
+    try:
+        primary.settle_on(NEW)
+    finally:
+        primary.db.execute("ALTER SYSTEM RESET pre_auth_delay")
+        primary.reload()
 
 
 def test_a_primary_whose_standby_has_taken_over_gets_nothing_confirmed_by_the_third(primary):

@@ -15,12 +15,12 @@ from kestrel.launcher.planning.certificates import hosts_of
 from kestrel.launcher.planning.deployment import deploy
 from kestrel.launcher.planning.plan import Plan
 from kestrel.launcher.processes import programs
-from kestrel.launcher.processes.ports import free_ports
 from kestrel.launcher.processes.roster import Roster, wait_until_gone
 from kestrel.model.errors import InvalidObject
 from kestrel.model.node import ROLES
 from tests.support.cluster import Cluster, wait_until
 from tests.support.nodes import Nodes
+from tests.support.ports import for_cluster_file
 from tests.support.traffic import GRID, Traffic
 
 MACHINES = """
@@ -47,7 +47,7 @@ def write(folder, machines=MACHINES, grid=GRID):
 
 
 def some_ports():
-    ports = zip(("api", "postgres", "patroni", "etcd", "etcd_peer", "stores"), free_ports(6), strict=True)
+    ports = for_cluster_file().items()
     return "[ports]\n" + "".join(f"{name} = {port}\n" for name, port in ports)
 
 

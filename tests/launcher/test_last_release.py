@@ -3,10 +3,12 @@
 import asyncio
 import shutil
 from datetime import datetime, timedelta
+from pathlib import Path
 
 import psycopg
 import pytest
 
+import kestrel
 from kestrel.launcher.database.postgres import with_database
 from kestrel.launcher.planning.plan import Plan
 from kestrel.launcher.restoring.restore_source import restore
@@ -22,6 +24,7 @@ from tests.support.released import (
     SETTINGS,
     SINCE_0_4,
     ReleasedCluster,
+    released_source,
 )
 
 LAST_MIGRATION = dict(zip(RELEASES, ("0007", "0067", "0410", "1240", "2020"), strict=True))
@@ -161,6 +164,14 @@ def test_a_second_restore_of_its_backups_takes_only_what_somebody_took(tmp_path)
         for those in "admin", joined:
             names = {row["name"] for row in cluster.sql(f"SELECT name FROM accounts WHERE {those}")}
             assert names - {"root", "ada"} == {"kept"}, those
+
+
+def test_the_scripts_that_its_processes_start_are_where_they_were(tmp_path):
+    """Those processes work on from the install until the upgrade."""
+    source = released_source(tmp_path, RELEASES[-1])
+    scripts = {path.relative_to(source) for path in source.rglob("*.py") if '== "__main__"' in path.read_text()}
+    assert Path("kestrel/launcher/tether.py") in scripts
+    assert [script for script in scripts if not (Path(kestrel.__file__).parents[1] / script).exists()] == []
 
 
 def assert_knows_its_catalogue(cluster):

@@ -12,10 +12,10 @@ import pytest
 from kestrel.catalogue.db.database import Database
 from kestrel.launcher.database import own_server
 from kestrel.launcher.processes import binaries, unprivileged
-from kestrel.launcher.processes.ports import free_ports
 from kestrel.model.errors import CannotAuthenticate, KestrelError
 from kestrel.model.events import Event
 from tests.support.cluster import Cluster, wait_until
+from tests.support.ports import held_ports
 from tests.support.receiver import receiving
 
 GRID = """
@@ -31,7 +31,7 @@ class Site:
     """Runs one server at a time, always at the same URL."""
 
     def __init__(self, folder):
-        self.folder, [self.port], self._running = folder, free_ports(1), None
+        self.folder, [self.port], self._running = folder, held_ports(1), None
         self.url = f"postgresql://postgres:secret@127.0.0.1:{self.port}/kestrel"
 
     def run(self, program, *words):

@@ -3,6 +3,7 @@
 import pytest
 
 from tests.launcher.test_after_restore import GRID, SETTINGS, names_in, upload
+from tests.support.stored import rglob_at
 
 pytestmark = pytest.mark.slow
 
@@ -45,7 +46,7 @@ def test_a_store_that_is_gone_costs_only_the_files_that_no_other_has(start_clust
     cluster.cli("rule", "add", "demo:copied", "one copy at A", "--wait")
     cluster.cli("rule", "add", "demo:moved", "one copy at LATER", "--wait")
     cluster.cli("restore", tmp_path / "backup", "--yes")
-    [listed] = (cluster.store_root("A") / "demo").rglob("moved.*")
+    [listed] = rglob_at((cluster.store_root("A") / "demo"), "moved.*")
     listed.unlink()
     done = cluster.cli("recover", check=False)
     said = done.stdout + done.stderr

@@ -1,4 +1,4 @@
-"""A machine's API processes share their work: small writes go to registrars, and each cell's reads to one front."""
+"""A machine's API processes share their work: small writes go to registrars, and cells' look-ups to a finder."""
 
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
@@ -11,6 +11,7 @@ import pytest
 
 from kestrel.api.gate.lines import NARROWEST
 from tests.api.test_heavy_calls import Heavy, sent
+from tests.api.test_lists import Connection
 from tests.support.api import Http
 from tests.support.cluster import Cluster, wait_until
 
@@ -29,15 +30,18 @@ def cluster(request, tmp_path_factory):
         yield cluster
 
 
-def who_does(cluster, table, *call):
+def who_does(cluster, table, *call, whole=True):
     """The name of the process that waits for the table on behalf of the call, which has a connection of its own."""
-    http, cell = Http(cluster.url, cluster.ca_file, cluster.client.token()), cluster.cells - 1
-    with ThreadPoolExecutor(1) as thread, psycopg.connect(cluster.url_of(cell)) as holder:
+    connection, cell = Connection(cluster), cluster.cells - 1  # Only a request that comes whole joins a list.
+    with connection.socket, ThreadPoolExecutor(1) as thread, psycopg.connect(cluster.url_of(cell)) as holder:
         holder.execute(f"LOCK TABLE {table}")
-        answer = thread.submit(http.ok, *call)
+        http = Http(cluster.url, cluster.ca_file, cluster.client.token())
+        answer = thread.submit(connection.call, *call) if whole else thread.submit(http.ok, "POST", *call)
         port = wait_until(lambda: cluster.sql(WAITING, [table], cell=cell))[0]["client_port"]
-    answer.result()
-    for row in cluster.processes("api") + cluster.processes("registrar"):
+        holder.rollback()
+        result = answer.result()
+        assert not whole or result[0] < 300
+    for row in cluster.processes("api") + cluster.processes("registrar") + cluster.processes("finder"):
         if any(one.laddr.port == port for one in psutil.Process(row["pid"]).net_connections()):
             return row["name"]
 
@@ -50,14 +54,21 @@ def upload(cluster, folder):
 
 def test_a_small_write_is_done_by_the_registrar(cluster):
     def creator():
-        return who_does(cluster, "dids", "POST", f"/dids/demo/set{next(NUMBERS)}", {"type": "DATASET"})
+        return who_does(cluster, "dids", f"/dids/demo/set{next(NUMBERS)}", {"type": "DATASET"})
 
     wait_until(lambda: creator() == "registrar-1")
 
 
-def test_look_ups_are_read_by_each_front_in_one_cell_and_by_one_front_in_several(cluster, tmp_path):
-    call = "POST", "/replicas/list", {"dids": [{"scope": "demo", "name": upload(cluster, tmp_path)}]}
-    right = [{"api-1", "api-2"}] if cluster.cells == 1 else [{"api-1"}, {"api-2"}]
+def test_so_is_one_whose_client_writes_head_and_body_apart(cluster):
+    def creator():
+        return who_does(cluster, "dids", f"/dids/demo/set{next(NUMBERS)}", {"type": "DATASET"}, whole=False)
+
+    wait_until(lambda: creator() == "registrar-1")
+
+
+def test_look_ups_are_read_by_each_front_in_one_cell_and_by_the_finder_in_several(cluster, tmp_path):
+    call = "/replicas/list", {"dids": [{"scope": "demo", "name": upload(cluster, tmp_path)}]}
+    right = [{"api-1", "api-2"}] if cluster.cells == 1 else [{"finder-1"}]
     wait_until(lambda: {who_does(cluster, "outages", *call) for _ in range(10)} in right, 200)
 
 
@@ -91,3 +102,14 @@ def test_all_goes_on_without_the_registrar(cluster, tmp_path, fate):
         cluster.client.wait(cluster.client.add_rule(f"demo:of-{name}", where="B").id, timeout=120)
     [file] = cluster.client.replicas(f"demo:{name}")
     assert file.states == {"A": "AVAILABLE", "B": "AVAILABLE"}
+
+
+@pytest.mark.parametrize("fate", ["paused", "held"])
+def test_look_ups_go_on_without_the_finder(cluster, tmp_path, fate):
+    if cluster.cells == 1:
+        assert not cluster.processes("finder")
+        return
+    name = upload(cluster, tmp_path)
+    with getattr(cluster, fate)("finder"):
+        [file] = cluster.client.replicas(f"demo:{name}")
+    assert file.states == {"A": "AVAILABLE"}

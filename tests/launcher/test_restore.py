@@ -10,6 +10,7 @@ from kestrel.client import Client
 from kestrel.model.errors import AccessDenied, CannotAuthenticate, DataIdentifierNotFound
 from kestrel.model.stores import Store
 from kestrel.storage.tokens import Signer, SigningKey
+from tests.support.stored import rglob_at
 from tests.support.traffic import GRID, Traffic
 
 TOKEN_LIFE = 30
@@ -28,7 +29,7 @@ def upload(cluster, folder, name):
 
 
 def copies(cluster, store, name):
-    return list(cluster.store_root(store).rglob(f"{name}.*"))
+    return rglob_at(cluster.store_root(store), f"{name}.*")
 
 
 def warrant(cluster, store, path):

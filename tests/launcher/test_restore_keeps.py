@@ -13,6 +13,7 @@ from kestrel.model.errors import CannotAuthenticate
 from tests.launcher.test_after_restore import GRID, cluster, on_disk, resume, upload  # noqa: F401
 from tests.launcher.test_restoring_again import listed
 from tests.support.cluster import wait_until
+from tests.support.stored import rglob_at
 
 
 def restore(cluster, folder):  # noqa: F811
@@ -115,7 +116,7 @@ def test_an_upload_that_nobody_was_ever_told_of_is_given_up_and_not_lost(cluster
     wait_until(lambda: finish(cluster, ticket) == "available")
     end_window("open")
     for store in cluster.stores:
-        for path in cluster.store_root(store).rglob("confirmed.*"):
+        for path in rglob_at(cluster.store_root(store), "confirmed.*"):
             path.unlink(missing_ok=True)
     for _ in range(restores):
         restore(cluster, tmp_path / "backup")

@@ -15,6 +15,8 @@ import pytest
 
 from kestrel.catalogue.db.primary import Lookout
 from kestrel.launcher.directory import Directory
+from kestrel.launcher.ha import watchdog
+from kestrel.launcher.ha.consensus import Consensus
 from kestrel.launcher.ha.node import ask_patroni
 from kestrel.launcher.ha.patroni import share_patience
 from kestrel.launcher.planning.plan import Plan
@@ -97,6 +99,39 @@ def test_a_new_primary_that_has_never_fed_a_standby_is_replaced(start_cluster, l
         cluster.kill(primary)  # That ends the commit's wait.
     assert not stuck
     assert nodes.settle()[0] != primary and cluster.sql("SELECT one FROM before_it") == [{"one": 1}]
+
+
+@pytest.mark.slow
+async def test_no_disk_is_removed_beneath_a_hand_over_whichever_is_decided_first(start_cluster, monkeypatch):
+    """Each has looked at the other just before. The standby's Patroni has yet to act on what it was told."""
+
+    async def patroni(_session, _address, _verb, route, _body=None):
+        asked.append(route)
+        return {"state": "running"}
+
+    cluster = await asyncio.to_thread(start_cluster, **CLUSTER)
+    primary, standby, spare = await asyncio.to_thread(Nodes(cluster).settle)
+    node, asked = node_of(cluster, spare), []
+    monkeypatch.setattr(watchdog, "ask_patroni", patroni)
+    monkeypatch.setattr(watchdog, "_ANNOUNCED_LOOKS", 1)
+    async with node.session() as session:
+        dog, consensus = watchdog._Watchdog(node, session), Consensus(session, node.group)
+        dog.view, dog._view_is_fresh = await consensus.view(), True
+        await dog._clone_again("is stranded")
+        assert asked == ["reinitialize"]
+        assert not await consensus.name_successor(dog.view, spare, 1)
+        dog.view = await consensus.view()
+        assert not await consensus.name_successor(dog.view, spare, 1)
+
+        ending = asyncio.create_task(dog.end_announcements())
+        while (view := await consensus.view()).about_to_be_cloned:
+            await asyncio.sleep(0.1)
+        ending.cancel()
+        assert (view.leader, view.synchronous) == (primary, standby)
+        dog.view = view
+        assert await consensus.name_successor(view, spare, 1)
+        await dog._clone_again("is stranded")
+        assert asked.count("reinitialize") == 1
 
 
 @pytest.mark.slow

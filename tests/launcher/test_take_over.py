@@ -30,6 +30,7 @@ from kestrel.model.errors import ServiceUnavailable
 from kestrel.model.node import ALL_ROLES
 from tests.launcher.test_after_restore import upload
 from tests.launcher.test_deploy import some_ports, write
+from tests.launcher.test_roots_password import take_over as take_over_with_doubt
 from tests.support.cluster import Cluster, wait_until
 from tests.support.nodes import STEADY_ROLES, Nodes
 from tests.support.traffic import GRID
@@ -537,3 +538,16 @@ async def test_no_process_goes_back_to_an_earlier_era(monkeypatch):
         lookout._note(old, "00000009")
         with pytest.raises(TimeoutError):
             await asyncio.wait_for(lookout.primary(), 0.05)
+
+
+@pytest.mark.parametrize("cells", [1, 2])
+def test_a_survivor_that_may_lack_writes_believes_no_store_dead(start_cluster, cells):
+    cluster = start_cluster(grid=f"[stores.GONE]\n{GRID}", cells=cells)
+    cluster.cli("stop", "expirer", "evaluator")
+    with cluster.faulty("GONE", "down"):
+        cluster.client.put("/v1/stores/GONE/downtime", {})
+        cluster.cli("store", "drain", "GONE", "--dead")
+        assert cluster.sql("SELECT dead FROM drains", cell=0) == [{"dead": True}]
+        asyncio.run(take_over_with_doubt(cluster, trusted=True))
+        for cell in range(cells):
+            wait_until(lambda cell=cell: cluster.sql("SELECT dead FROM drains", cell=cell) == [{"dead": False}], 20)

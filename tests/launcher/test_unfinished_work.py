@@ -9,6 +9,7 @@ import pytest
 from tests.scenarios.test_payers import finish, put, start
 from tests.support.backups import wait_until_backed_up
 from tests.support.released import FORMATS, RELEASES, SINCE_0_3, SINCE_0_4, ReleasedCluster
+from tests.support.stored import rglob_at
 
 GRID = """
 [stores.HOME]
@@ -102,7 +103,7 @@ class Unfinished:
         assert not list(cluster.store_root("OLD").rglob("*.dat*"))
         cluster.cli("store", "remove", "OLD")
         if self.cluster.commit in SINCE_0_3:  # Earlier drains let the two rules share a copy.
-            assert all(list(cluster.store_root(store).rglob("doubled.dat*")) for store in ("NEW", "OTHER"))
+            assert all(rglob_at(cluster.store_root(store), "doubled.dat*") for store in ("NEW", "OTHER"))
         for name, content in self.contents.items():
             client.download(f"demo:{name}", to=self.folder / "back")
             assert [path.read_bytes() for path in (self.folder / "back").rglob(f"{name}.dat")] == [content]

@@ -23,7 +23,14 @@ from tests.support.released import RELEASE_0_5, ReleasedCluster
 
 pytestmark = pytest.mark.slow
 GRID = '[stores.A]\n[stores.B]\n[accounts.root]\nscopes = ["demo"]\nquotas = { "*" = "1TB" }'
-EXPAND = "CREATE TABLE later (); ALTER TABLE stores ADD later int; ALTER TABLE rules ADD later int"
+# A release that widens `dids` also gives the new column to the functions that make such rows of a pack.
+EXPAND = r"""CREATE TABLE later (); ALTER TABLE stores ADD later int; ALTER TABLE rules ADD later int;
+ALTER TABLE dids ADD later int;
+DO $do$ DECLARE making regprocedure; BEGIN
+    FOR making IN SELECT oid FROM pg_proc WHERE prorettype = 'dids'::regtype AND prosrc ~ '''file''::did_kind' LOOP
+        EXECUTE regexp_replace(pg_get_functiondef(making), '\n    FROM ', ', NULL::int FROM ');
+    END LOOP;
+END $do$"""
 FINAL = "CREATE TABLE finalised ()"
 NEXT = "99.0.0"
 
@@ -74,15 +81,19 @@ def test_a_running_cluster_of_the_last_release_is_upgraded(tmp_path, shape):
         cluster.check()
 
 
-@pytest.fixture
-def next_release(tmp_path):
+def make_next_release(folder):
     package = shutil.copytree(
-        Path(kestrel.__file__).parent, tmp_path / "next" / "kestrel", ignore=shutil.ignore_patterns("__pycache__")
+        Path(kestrel.__file__).parent, folder / "next" / "kestrel", ignore=shutil.ignore_patterns("__pycache__")
     )
     (init := package / "__init__.py").write_text(init.read_text().replace(kestrel.__version__, NEXT))
     for name, script in ("9001_wider.expand.sql", EXPAND), ("9002_last.final.sql", FINAL):
         (package / "catalogue" / "migrations" / name).write_text(script)
-    return {"PYTHONPATH": str(package.parent)}
+    return package.parent
+
+
+@pytest.fixture
+def next_release(tmp_path):
+    return {"PYTHONPATH": str(make_next_release(tmp_path))}
 
 
 def test_no_call_fails_on_the_way_to_the_next_release_or_back(tmp_path, next_release):

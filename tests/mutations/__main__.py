@@ -20,6 +20,7 @@ def run_test(test: str, mutation: Mutation | None = None) -> subprocess.Complete
         for folder in ("src", "tests", "benchmarks"):
             shutil.copytree(ROOT / folder, copy / folder, ignore=shutil.ignore_patterns("__pycache__"))
         shutil.copy(ROOT / "pyproject.toml", copy)
+        (copy / ".git").symlink_to(ROOT / ".git")  # Some tests read the releases.
         if mutation:
             (copy / "src/kestrel" / mutation.file).write_text(mutation.applied())
         argv = [sys.executable, "-m", "pytest", "-qx", "--tb=short", f"--basetemp={copy / 'tmp'}", f"tests/{test}"]

@@ -24,10 +24,13 @@ def skipping(file: str, condition: str, caught_by: str) -> Mutation:
 
 
 DOOMING = "decisions/deletion/dooming.py"
+TEMPORARY = "decisions/deletion/temporary.py"
+ON_RECALL = "transfers/test_carousels.py::test_the_recall_counts_only_if_nothing_has_come_between"
 OF_COMPLETION = "cells/test_completion.py::test_"
 OF_DOOMING = "unit/test_dooming.py::test_"
 OF_DIRECTORY = "cells/test_directory.py::test_"
 CLAIMS = "catalogue/migrations/4401_packed_claims.sql"
+PACKED_PATHS, OF_PACKED_PATHS = "catalogue/migrations/5500_packed_paths.sql", "catalogue/test_packed_paths.py::test_"
 PACKS, OF_PACKS = "catalogue/migrations/4400_packs.sql", "catalogue/test_packs.py::test_"
 STARTS, OF_VOUCHING = "catalogue/migrations/2500_vouched_starts.sql", "cells/test_vouching.py::test_"
 PUT_BACK = f"{OF_VOUCHING}a_directory_that_went_back_gives_no_name_out_twice_so_no_upload_joins_a_hidden_dataset"
@@ -306,6 +309,11 @@ MUTATIONS = {
     ),
     # Deleting a replica.
     "witness-age": Mutation(DOOMING, " or stale", "", f"{OF_DOOMING}each_deletion_rests_on_recent_witnesses_that_stay"),
+    "recall-no-longer-counts": skipping(DOOMING, "intent.on_recall", ON_RECALL),
+    "temporary-copy-locked": Mutation(
+        TEMPORARY, "disks.intersection(lock.store for lock in file.locks - before.locks)", "set()", ON_RECALL
+    ),
+    "temporary-copy-bore-witness": skipping(TEMPORARY, "file.replicas is not before.replicas", ON_RECALL),
     "witness-changed": skipping(
         DOOMING, "not vouched", f"{OF_DOOMING}each_deletion_rests_on_recent_witnesses_that_stay"
     ),
@@ -495,7 +503,7 @@ MUTATIONS = {
     ),
     "adopted-guard-is-made-again": skipping(
         "decisions/uploads/saving.py",
-        "bool(file.settling) and not file.available",
+        "bool(file.unsaved) and not file.available",
         "transfers/test_second_sites.py::test_a_guard_copy_that_a_dead_mover_left_saves_nothing_until_it_is_made_again",
     ),
     "full-cluster-is-not-passed-by": Mutation(
@@ -769,6 +777,18 @@ MUTATIONS = {
         "id) FROM (SELECT id",
         f"{OF_PACKS}a_guid_is_given_to_a_file_that_is_being_packed",
     ),
+    "path-whose-claim-is-being-packed": skipping(
+        PACKED_PATHS,
+        "EXISTS (SELECT key, store FROM packed_claims_on(ARRAY(SELECT key FROM born)) "
+        "INTERSECT SELECT key, store FROM born)",
+        f"{OF_PACKED_PATHS}a_path_is_not_free_while_its_claim_is_being_packed_or_once_its_replica_has_gone",
+    ),
+    "claim-loosened-under-the-packer": Mutation(
+        PACKED_PATHS,
+        "PERFORM pg_advisory_xact_lock_shared(64, 0);",
+        "",
+        f"{OF_PACKED_PATHS}a_claim_that_is_being_packed_is_dropped",
+    ),
     "second-claim-of-a-packed-key": skipping(
         CLAIMS,
         "p.cell IS NOT NULL",
@@ -782,17 +802,35 @@ MUTATIONS = {
     ),
     "fence-of-the-directory": Mutation(
         "catalogue/db/directory.py",
-        ", ({FENCE})",
+        ", ({fence})",
         "",
         f"{OF_DIRECTORY}a_deposed_directory_or_cell_cannot_say_that_there_is_no_such_name",
     ),
     "unvouched-denies": skipping("catalogue/db/directory.py", "awaited is not None and None in homes", PUT_BACK),
     "unvouched-grants": Mutation(CLAIMS, "'{}' AND (SELECT awaited IS NULL FROM this_start)", "'{}'", PUT_BACK),
     "unvouched-fixes-cells": Mutation(STARTS, "cells) AND (SELECT awaited IS NULL FROM this_start)", "cells)", NO_PATH),
+    "content-without-a-row": Mutation(
+        "catalogue/copies/paths.py",
+        "if path is None))",
+        "if False))",
+        "cells/test_paths.py::test_a_spare_copy_stays_if_another_cells_replica_may_be_a_link_to_it",
+    ),
+    "content-only-prepared": Mutation(
+        "catalogue/copies/content_cells.py",
+        "if prepared or awaited",
+        "if awaited",
+        "cells/test_paths.py::test_a_content_counts_while_its_row_is_only_prepared",
+    ),
+    "content-of-another-era": Mutation(
+        "catalogue/copies/path_cells.sql",
+        "WHERE era = $1",
+        "WHERE $1 <> ''",
+        "cells/test_paths.py::test_every_cell_is_asked_until_it_has_entered_its_contents_again",
+    ),
     "unvouched-gives-paths": Mutation(
         "catalogue/copies/path_cells.py",
-        "await require_vouched(register := await _at(tx, cell))",
-        "register = await _at(tx, cell)",
+        "await require_vouched(register := await at(tx, cell))",
+        "register = await at(tx, cell)",
         NO_PATH,
     ),
     "vouched-though-behind": skipping(
@@ -884,7 +922,7 @@ MUTATIONS = {
     "deadlock-between-cells": Mutation(
         ACROSS,
         "lock_timeout = '{:.3f}s'",
-        "lock_timeout = '15s'",
+        "lock_timeout = '15s' /* {} */",
         f"{OF_ACROSS}two_crossings_that_wait_for_each_other_both_finish",
     ),
     "convoy-behind-prepared": Mutation(
@@ -1142,8 +1180,8 @@ MUTATIONS = {
     ),
     "serials-levelled": Mutation(
         "catalogue/db/across.py",
-        "if serial < highest:",
-        "if False:",
+        "if serial < highest}",
+        "if False}",
         f"{OF_FOLLOWING}what_a_cell_numbers_after_a_crossing_is_later_than_the_order_that_it_brought",
     ),
     "moments-by-own-clock": Mutation(
@@ -1226,8 +1264,8 @@ MUTATIONS = {
     ),
     "cells-own-twins": Mutation(
         "runner/batcher.py",
-        "lambda cell: cell.read(",
-        "lambda cell: db.read(",
+        "await first.cell(cell).read(",
+        "await db.read(",
         f"{OF_PATHS}a_spare_copy_stays_if_another_cells_replica_may_be_a_link_to_it",
     ),
     "cells-verdict-alone": Mutation(
@@ -1328,14 +1366,32 @@ MUTATIONS = {
     ),
     "named-while-behind": Mutation(
         "launcher/ha/naming.py",
-        "look.followers[chosen].flushed >= due",
+        "follower.flushed >= due",
         "due",
         "launcher/test_confirming.py::test_a_standby_that_lacks_an_acknowledged_commit_is_not_named",
     ),
+    "named-across-a-start": Mutation(
+        "launcher/ha/naming.py",
+        "self._name(chosen, probe.starts.get(chosen, 0))",
+        "self._name(chosen)",
+        "launcher/test_confirming.py::test_a_standby_that_starts_again_while_it_is_being_named_must_first_confirm_anew",
+    ),
+    "cloned-beneath-a-hand-over": Mutation(
+        "launcher/ha/consensus.py",
+        "also=[_CLONING + name for name in NODE_NAMES],",
+        "",
+        "launcher/test_sick_node.py::test_no_disk_is_removed_beneath_a_hand_over_whichever_is_decided_first",
+    ),
+    "take-over-believes-deaths": Mutation(
+        "catalogue/restoring/taking_over.py",
+        "await draining.doubt_deaths(tx)",
+        "()",
+        "launcher/test_take_over.py::test_a_survivor_that_may_lack_writes_believes_no_store_dead",
+    ),
     "named-before-the-reload": Mutation(
         "launcher/ha/naming.py",
-        ' and self._server.pg_isready().name == "RUNNING"',
-        "",
+        "range(3)",
+        "range(1)",
         "launcher/test_confirming.py::test_no_name_moves_before_the_server_has_taken_the_setting",
     ),
     "named-again-on-an-old-disk": Mutation(
@@ -1450,7 +1506,12 @@ MUTATIONS = {
         "launcher/ha/odometer.py",
         "return read(self.beside_log) < read(self.on_disk)",
         "return False",
-        "launcher/test_returning_disks.py::test_an_old_disk_does_not_vote_with_a_node_that_was_away_since",
+        "launcher/test_trusting_disks.py::test_a_log_does_not_vote_if_it_is_put_back_or_from_before_a_take_over",
+    ),
+    "older-task-dates-a-deletion": skipping(
+        DOOMING,
+        "queued_at and any(one.read_at and one.read_at < queued_at for one in intent.witnesses)",
+        "transfers/test_dated_deletions.py::test_no_copy_goes_on_a_reading_from_before_it_was_spare",
     ),
     "uncounted-name-confirms": skipping(
         "launcher/ha/naming.py",
@@ -1929,11 +1990,17 @@ MUTATIONS = {
         "too_many",
         "audit/test_dark_evidence.py::test_one_list_under_a_later_time_deletes_nothing_unasked",
     ),
+    "reading-of-a-day": Mutation(
+        "decisions/deletion/sparing.py",
+        "witness.read_at >= queued_at and age <= LATELY",
+        "True",
+        "audit/test_lone_witness.py::test_a_good_copy_does_not_go_on_a_reading_of_an_hour_ago",
+    ),
     "reading-of-minutes": Mutation(
         "decisions/deletion/sparing.py",
         " and age <= LATELY",
         "",
-        "audit/test_lone_witness.py::test_a_good_copy_does_not_go_on_a_reading_of_an_hour_ago",
+        "audit/test_lone_witness.py::test_a_reading_since_the_deletion_was_queued_counts_for_three_minutes",
     ),
     "reader-is-tried": Mutation(
         "model/stores.py",

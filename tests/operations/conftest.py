@@ -8,6 +8,7 @@ import pytest
 
 from tests.support.cluster import Cluster
 from tests.support.rig import running_rig
+from tests.support.stored import rglob_at
 
 GRID = """
 [stores.HOME]
@@ -60,7 +61,9 @@ def upload(site, tmp_path):
         def stores():
             """Those whose folders have every file, with the right bytes."""
             try:
-                found = {s: {path.read_bytes() for path in site.store_root(s).rglob(f"{tag}-*")} for s in site.stores}
+                found = {
+                    s: {path.read_bytes() for path in rglob_at(site.store_root(s), f"{tag}-*")} for s in site.stores
+                }
             except FileNotFoundError:  # Deleted between listing and reading.
                 return stores()
             return {store for store, there in found.items() if there == set(contents.values())}

@@ -1,5 +1,7 @@
 """A store is replaced by a new one of the same name."""
 
+from tests.support.stored import name_first
+
 GRID = """
 [stores.A]
 [stores.B]
@@ -25,5 +27,7 @@ def test_rules_reach_the_new_store(start_cluster, tmp_path):
 
     cluster.cli("rule", "move", stated["moved"], "B", "--wait")
     cluster.cli("rule", "add", "demo:doubled.set", "one copy at B", "--wait")
-    assert sorted(path.name.partition(".")[0] for path in cluster.store_root("B").glob("demo/*/*")) == sorted(stated)
+    assert sorted(name_first(path).partition(".")[0] for path in cluster.store_root("B").glob("demo/*/*")) == sorted(
+        stated
+    )
     cluster.check()

@@ -4,6 +4,8 @@ import re
 import shlex
 from pathlib import Path
 
+from tests.support.stored import rglob_at
+
 TEXT = (Path(__file__).parents[2] / "docs/runbooks.md").read_text()
 COMMAND = re.compile(r"^kestrel (.+)$|`kestrel ([^`]+)`", re.MULTILINE)
 ONLY_NAMED = {"apply", "restore --in-place"}  # The second would sign everyone out. test_own_server.py runs it.
@@ -18,7 +20,7 @@ def test_every_command_works(site, upload):
     assert len(commands) > 30
     for command in dict.fromkeys(commands):
         if command.startswith("audit declare-lost") and "--dry-run" not in command:
-            next(site.store_root("OLD").rglob(f"{doomed.files[0].partition(':')[2]}.*")).unlink()
+            rglob_at(site.store_root("OLD"), f"{doomed.files[0].partition(':')[2]}.*")[0].unlink()
         if command not in ONLY_NAMED:
             site.cli(*(names.get(word, word) for word in shlex.split(command)))
     [query] = re.findall(r"```sql\n(.+?)```", TEXT, re.DOTALL)

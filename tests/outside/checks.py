@@ -63,12 +63,42 @@ def states(f):
                 yield "OK means that the copies exist", len(stores) >= rule.copies, (call.began, did, rule)
 
 
-def deletions(f):
-    """A rule's replicas are known to be locked once it has been seen complete. A rebalance is no excuse."""
+def _met(f):
+    """By dataset: each rule that was seen complete, with the time until which it lived, and since when."""
     met = defaultdict(dict)
     for call, rule, state in f.states():
         if state["complete"]:
             met[rule.dataset].setdefault((rule.id, inf if rule.back <= call.began else rule.removal_began), call.ended)
+    return met
+
+
+def freshness(f):
+    """Rucio's form names a replica even while its store is down."""
+    met, dataset_of = _met(f), {did: dataset for dataset, dids in f.members.items() for did in dids}
+    for call, row in [(one, row) for one in f.done["replicas"] for row in one.answer]:
+        did = f"ann:{row['name']}"
+        for (id_, end), since in met[dataset_of.get(did)].items():
+            if since < call.began and call.ended < end and all(call.ended < c.damaged for c in f.copies[did]):
+                shown = {*row["rses"]} & (rule := f.rules[id_]).allowed(0)
+                yield "A look-up shows the copies of a rule that was OK", len(shown) >= rule.copies, (call, rule)
+
+
+def power_cuts(f):
+    for cut in (fault for fault in f.all["fault"] if fault.kind == "power cut"):
+        for did in (did for did, at in f.confirmed.items() if at <= cut.ended and did not in f.doomed):
+            if any(cut.began <= copy.damaged <= cut.ended for copy in f.copies[did]):
+                left = [copy for copy in f.held(did, cut.ended, cut.ended) if copy.damaged > cut.ended]
+                yield "A confirmed file survives a power cut", left, (cut.began, f.confirmed[did], f.copies[did])
+
+
+def upgrades(f):
+    for upgrade in f.all["upgraded"]:
+        yield "An upgrade ends, with no older process", upgrade.finalised and upgrade.running == [upgrade.to], upgrade
+
+
+def deletions(f):
+    """A rule's replicas are known to be locked once it has been seen complete. A rebalance is no excuse."""
+    met = _met(f)
     for dataset, did in ((dataset, did) for dataset, dids in f.members.items() for did in dids):
         for gone in (c for c in f.held(did, 0, inf) if f.confirmed.get(did, inf) < c.deleted < inf == c.damaged):
             left = {c.store for c in f.held(did, gone.deleted, gone.until) if c != gone and c.damaged > gone.deleted}
@@ -150,7 +180,8 @@ def the_end(f):
                 wanted = max(1, sum(rule.copies for rule in rules))
                 yield "Spare copies and stops go", len(places) <= wanted, (places, rules)
         once = {(s, path_in(url)) for _, _, rows in _listings(f) for _, _, places in rows for s, url in places}
-        for place in once - set().union(*listed.values()):
+        revived = {(one.store, one.path) for one in f.all["revived"]}  # A power cut has undone its deletion.
+        for place in once.difference(revived, *listed.values()):
             yield "An unlisted replica is gone", place not in found, place
     for call in f.done["rebalanced"]:
         yield "A rebalance ends", call.answer["done"], call.answer
@@ -225,6 +256,7 @@ def answers(f):
 
 
 CHECKS = replicas, memory, states, deletions, erasures, audits, pauses, quota, the_end, events, accounting, answers
+CHECKS += freshness, power_cuts, upgrades
 
 
 def judge(record):

@@ -22,6 +22,7 @@ class Endings(Users):
         self.rules, self._stores = users.rules, stores
         self._doomed, self._dark, self._lost = set(), set(), set()
         self._stories = [self._expire, self._move, self._lose, self._erase, self._undo, self._claim, self._share]
+        self._stories.append(self._rot)
 
     def produce(self):
         self._stories.append(story := self._stories.pop(0))
@@ -46,6 +47,12 @@ class Endings(Users):
         if self._await([rule, self._add_rule(name, [LOSER])], 30):
             self._stores.lose(LOSER, files[0])
             self._lost.add(files[0])
+
+    def _rot(self, name, files, rule):
+        """The rotten copy is to be the witness for the deletion of the good one."""
+        if self._await([rule, self._add_rule(name, [LOSER])], 30):
+            self._stores.rot(LOSER, files[0])
+            self.call("remove rule", "DELETE", f"/rules/{rule}", rule=rule)
 
     def _erase(self, name, files, _):
         self.call("erase", "POST", f"/v1/erasures/ann/{name}?id={uuid4()}", dataset=name, window=WINDOW)

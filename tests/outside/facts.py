@@ -4,9 +4,11 @@ from collections import defaultdict
 from dataclasses import dataclass
 from math import inf
 
+from tests.support.stored import name_first
+
 
 def did_at(path):
-    return "ann:" + path.rpartition("/")[2].partition(".")[0]
+    return "ann:" + name_first(path).partition(".")[0]
 
 
 @dataclass

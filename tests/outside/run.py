@@ -1,17 +1,27 @@
 """One run: a cluster, users amid faults, and a census once all is quiet."""
 
+import json
+import os
 import threading
 import time
 import traceback
+from collections import Counter
 from contextlib import ExitStack, suppress
+from functools import partial
+from pathlib import Path
 
+import psycopg
+
+import kestrel
 from tests.launcher.test_take_over import Site, lose_all_but
+from tests.launcher.test_upgrade import NEXT, make_next_release, releases
 from tests.outside import endings
 from tests.outside.faults import SETTLING, Faults
 from tests.outside.record import Caller, Record, Refused
-from tests.outside.stores import REAL, Stores
+from tests.outside.stores import REAL, XROOTD, Stores
 from tests.outside.users import LIMIT, POOL, STORES, Users, path_in
 from tests.support.cluster import Cluster, wait_until
+from tests.support.released import RELEASE_0_5, ReleasedCluster
 
 SETTINGS = {"processes.api": 2, "processes.registrar": 1, "deletion.token_life": "5s", "upload.guard_stores": "P1"}
 SETTINGS |= {"upload.keep": "10s"}  # A rule may go before it has locked an upload.
@@ -32,18 +42,18 @@ runs = ["api", "daemons", "stores"]
 backup.to = "{backups}"
 """
 CALM = 150  # Seconds after the faults, by which all must be done.
+UPGRADE_TRIES = 5  # A fault may break the command off, and its operator then repeats it.
 
 
 def run(options):
     options.folder.mkdir(parents=True)
     record = Record(options.folder / "record.jsonl")
     stopping, settled, over = threading.Event(), threading.Event(), threading.Event()
-    grid = ACCOUNTS + "".join(f'stores.{s}.site = "at-{s}"\n' for s in STORES if not (options.real and s in REAL))
-    if options.power_cuts:
-        grid += f'stores.A.settling = "{SETTLING}s"\n'
-        record.add("settles", time.time(), store="A")
-    settings = SETTINGS | ({"standin.stores_per_process": 1} if options.power_cuts else {})
-    settings |= endings.SETTINGS if options.endings else {}
+    record.add("options", time.time(), **vars(options) | {"folder": None})
+    grid, settings = _terms(options, record)
+    os.environ["PYTHONPATH"] = planted = str(Path(__file__).parents[1] / "faults/planted")
+    os.environ["PLANTED_BUG"] = ",".join(filter(None, [options.plant, "counted"]))
+    os.environ["COUNTED_IN"] = str(counted := options.folder / "counted")
 
     def repeat(step, until=stopping):
         def loop():
@@ -62,19 +72,36 @@ def run(options):
         began, result = time.time(), (on or admin).cli(*words, check=False, timeout=400)
         record.add("command", began, words=words, exit=result.returncode, said=result.stdout + result.stderr)
 
+    def upgrade():
+        if options.upgrade == "last":
+            cluster.use_today()
+        else:
+            os.environ["PYTHONPATH"] = os.pathsep.join([str(make_next_release(options.folder)), planted])
+        began, finalised = time.time(), False
+        for _ in range(UPGRADE_TRIES):
+            tried, done = time.time(), cluster.cli("upgrade", "--json", check=False, timeout=400)
+            record.add("upgrade", tried, exit=done.returncode, said=done.stdout + done.stderr)
+            if finalised := not done.returncode and json.loads(done.stdout)["finalised"]:
+                break
+        return {"began": began, "ended": time.time(), "finalised": finalised}
+
     with ExitStack() as stack:
         if options.take_over:
             listed = "".join(f"{key} = {value!r}\n" for key, value in settings.items())
             site = stack.enter_context(Site(options.folder, MACHINES + listed, grid))
             cluster, admin = site.app, site.admin
         else:
-            cluster = Cluster(options.folder / "cluster", settings, grid=grid, cells=options.cells, ha=options.ha)
+            kind = partial(ReleasedCluster, commit=RELEASE_0_5) if options.upgrade == "last" else Cluster
+            cluster = kind(options.folder / "cluster", settings, grid=grid, cells=options.cells, ha=options.ha)
             admin = stack.enter_context(cluster)
         stores = Stores(cluster, record)
         stack.callback(stores.copy_logs)
         if options.real:
             stores.add_real_ones(stack, options.folder)
-            repeat(stores.watch, over)
+        if options.synced:
+            stores.add_xrootd_on_a_disk(stack, options.folder, SETTLING)
+            command("settings", "set", f"upload.guard_stores={XROOTD}")
+        stack.callback(repeat(stores.watch, over).join)
         stack.callback(over.set)
         command("link", "set", "B", "FAR", "--off")
         command("fault", "FAR", "cut", "--from", "A", on=cluster)
@@ -84,14 +111,25 @@ def run(options):
         users = Users(Caller(record, admin.url, admin.ca_file, tokens), stopping)
         enders = endings.Endings(users, stores, stopping)
 
-        faults = [Faults(cluster, record, stopping, f"{options.seed}/{n}", options.spare) for n in range(4)]
-        steps = [users.produce] * options.users + [users.browse] * 3 + [users.follow, users.rebalance]
+        faults = [Faults(cluster, record, stopping, f"{options.seed}/{n}", options.spare) for n in range(5)]
+        steps = [users.produce] * options.users + [users.browse] * 3 + [users.glance] * 4 + [users.follow]
+        steps += [users.revisit] * 3 * options.packed + [faults[4].silence_a_primary] * options.ha
+        steps += [partial(faults[3].cut_the_power_at_both, stores)] * options.synced
         steps += [faults[0].hit_a_process, faults[1].hit_a_process, faults[2].hit_a_store]
         if options.endings:
             steps += [enders.produce] * (options.users // 2)
             repeat(enders.dump, settled)
         threads = [repeat(step) for step in steps + [faults[3].cut_the_power] * options.power_cuts]
-        time.sleep(options.seconds / 3)
+        if options.upgrade == "last":  # Which has neither of the next two things.
+            time.sleep(options.seconds / 3)
+            upgraded = upgrade()
+        threads.append(repeat(users.rebalance))
+        if options.packed:
+            command("settings", "set", "files.pack_after=0s")
+            repeat(partial(_note_packed, cluster, record, set()))
+        time.sleep(options.seconds / 3 * (options.upgrade != "last"))
+        if options.upgrade == "next":
+            upgraded = upgrade()
         if options.add_cell:
             command("cell", "add", "--wait")
         if options.take_over:
@@ -107,9 +145,40 @@ def run(options):
         while not (_is_settled(users, stores) and enders.is_settled()) and time.time() < deadline:
             time.sleep(3)
         settled.set()
+        queued = cluster.sql("SELECT t::text AS task, catalogue_now()::text AS now FROM tasks t LIMIT 500")
+        record.add("queued", time.time(), tasks=queued)  # For whoever traces a rule that is not met.
         users.files += enders.kept()
         _census(users, stores)
         command("check")
+        if options.upgrade:
+            to = NEXT if options.upgrade == "next" else kestrel.__version__
+            record.add("upgraded", **upgraded, to=to, running=sorted(releases(cluster), key=str))
+        record.add("counted", time.time(), times=Counter(counted.read_text().splitlines()))
+
+
+def _terms(options, record):
+    """The grid and the settings."""
+    stand_ins = [s for s in STORES if not ((options.real and s in REAL) or (options.synced and s == XROOTD))]
+    grid = ACCOUNTS + "".join(f'stores.{s}.site = "at-{s}"\n' for s in stand_ins)
+    settings = SETTINGS | (endings.SETTINGS if options.endings else {})
+    if options.power_cuts or options.synced:
+        grid += f'stores.A.settling = "{SETTLING}s"\n'
+        settings["standin.stores_per_process"] = 1
+        for store in ["A", *[XROOTD] * options.synced]:
+            record.add("settles", time.time(), store=store)
+    if options.readers:
+        grid += "".join(f'stores.{s}.readers = ["local"]\n' for s in stand_ins)
+        settings["verify.read_directly"] = "1kB"
+    return grid, settings
+
+
+def _note_packed(cluster, record, known):
+    """No check reads this. It shows only which calls met packed files."""
+    time.sleep(1)
+    with suppress(psycopg.Error):
+        began, rows = time.time(), cluster.sql("SELECT name FROM all_dids EXCEPT SELECT name FROM dids")
+        record.add("packed", began, names=(names := [*{row["name"] for row in rows} - known]))
+        known.update(names)
 
 
 def _is_settled(users, stores):

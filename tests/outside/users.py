@@ -19,6 +19,7 @@ class Users:
     def __init__(self, call, stopping):
         self.call, self._stopping = call, stopping
         self.files, self.rules, self._cursor = [], [], "start"
+        self._resting = []  # Datasets whose lives are over, each with a store that none of their rules allows.
 
     def produce(self):
         """One dataset's life."""
@@ -47,6 +48,16 @@ class Users:
         for rule in random.sample(rules, random.randint(0, len(rules))):
             self.call("remove rule", "DELETE", f"/rules/{rule}", rule=rule)
         self.progress(rules)
+        self._resting.append((name, *{*HOMES} - {home}))
+
+    def revisit(self):
+        """A dataset that has rested, and may be packed, gets one more rule for a while."""
+        self._stopping.wait(1)
+        if len(self._resting) > 5:
+            name, store = self._resting.pop(0)
+            self.call("list", "GET", f"/dids/ann/{name}/files", dataset=name)
+            self._await([rule := self._add_rule(name, [store])], 30)
+            self.call("remove rule", "DELETE", f"/rules/{rule}", rule=rule)
 
     def _create(self):
         name = f"set-{uuid4().hex[:10]}"
@@ -70,7 +81,11 @@ class Users:
         return rule
 
     def _upload(self, dataset, store):
-        sizes = [1_200_000 if random.random() < 0.02 else random.randint(1, 20_000) for _ in range(3)]
+        """Only calls about one file are answered in lists."""
+        return [did for count in random.choice([[3], [1, 1, 1]]) for did in self._send(dataset, store, count)]
+
+    def _send(self, dataset, store, count):
+        sizes = [1_200_000 if random.random() < 0.02 else random.randint(1, 20_000) for _ in range(count)]
         left = {f"ann:file-{uuid4().hex[:12]}": random.randbytes(size) for size in sizes}
         dids = list(left)
         while left:
@@ -129,6 +144,16 @@ class Users:
             self.call("replicas", "POST", "/replicas/list", {"dids": dids})
             for file in self.look_up(_some(self.files))[:1]:
                 self.read(file)
+
+    def glance(self):
+        """Look-ups of one file, with no other call between them, so that they go on while a primary is silent."""
+        time.sleep(0.05)
+        if self.files:
+            did = random.choice(random.choice([self.files, self.files[-200:], self.files[-10:]]))
+            if random.random() < 0.5:
+                self.look_up([did])
+            else:
+                self.call("replicas", "POST", "/replicas/list", {"dids": [{"scope": "ann", "name": did[4:]}]})
 
     def follow(self):
         time.sleep(0.3)

@@ -11,6 +11,7 @@ import requests
 
 from kestrel.client.profile import read_rucio_config
 from tests.support.rucio import Rucio, RucioError
+from tests.support.stored import name_first
 
 
 def item(path, dataset=None, rse="GENEVA_DISK", **options):
@@ -27,7 +28,7 @@ def stored(cluster, store, path):
     contents = []
     for found in cluster.store_files(store):
         with suppress(FileNotFoundError):
-            contents += [found.read_bytes()] if found.name.startswith(path.name) else []
+            contents += [found.read_bytes()] if name_first(found).startswith(path.name) else []
     return contents
 
 
@@ -143,7 +144,11 @@ def test_repeating_a_half_finished_upload_finishes_it(cluster, mei, new_file, da
     # Whatever else was written is known to the catalogue, which deletes it once its URL has expired.
     query = "SELECT to_hex(incarnation) AS id FROM replicas JOIN dids ON id = file WHERE name = %s"
     known = tuple(row["id"] for row in cluster.sql(query, [path.name]))
-    assert all(one.name.endswith(known) for one in cluster.store_files("GENEVA_DISK") if one.name.startswith(path.name))
+    assert all(
+        name_first(one).endswith(known)
+        for one in cluster.store_files("GENEVA_DISK")
+        if name_first(one).startswith(path.name)
+    )
 
 
 @pytest.mark.parametrize("claimed", [False, True])
@@ -318,11 +323,10 @@ def test_only_a_spare_replica_can_be_removed(cluster, mei, new_file):
     assert stored(cluster, "GENEVA_DISK", path) == [path.read_bytes()]
 
 
-@pytest.mark.parametrize("option", [{"ask_approval": True}, {"delay_injection": 5}])
-def test_a_rule_option_that_kestrel_lacks_is_refused_by_name(mei, dataset, option):
+def test_a_rule_option_that_kestrel_lacks_is_refused_by_name(mei, dataset):
     mei.add_dataset("mei", dataset)
-    with pytest.raises(RucioError, match=rf"(?s)^UnsupportedOperation.*{min(option)}"):
-        mei.add_replication_rule([did(dataset)], 1, "LYON_DISK", **option)
+    with pytest.raises(RucioError, match=r"(?s)^UnsupportedOperation.*delay_injection"):
+        mei.add_replication_rule([did(dataset)], 1, "LYON_DISK", delay_injection=5)
     assert mei.list_did_rules("mei", dataset) == []
 
 

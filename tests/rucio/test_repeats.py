@@ -10,6 +10,7 @@ import requests
 
 from tests.rucio.test_daily_work import did, item, replicas
 from tests.support.rucio import RucioError
+from tests.support.stored import name_first
 from tests.transfers.test_upload_copies import rot
 
 
@@ -105,7 +106,7 @@ def test_the_command_attaches_its_file_and_ends_only_when_that_is_safe(cluster, 
             upload = pool.submit(mei.cli, *UPLOAD, path, f"mei:{dataset}", succeeds=not power_cut)
             await_copy(cluster, path)
             for found in cluster.store_files("GENEVA_DISK") if power_cut else ():
-                if found.name.startswith(path.name):
+                if name_first(found).startswith(path.name):
                     rot(found)
             assert not wait([upload], timeout=2).done
             assert not mei.list_parent_dids("mei", path.name)  # So it is the claim that waits.

@@ -5,6 +5,7 @@ import json
 import pytest
 
 from tests.support.rucio import Rucio, RucioError
+from tests.support.stored import name_first
 
 CLUSTER = {"settings": {"erasure.window": "1h"}}
 SENTENCE = "two copies on tape at different sites, one on disk in Asia, delete after 180 days"
@@ -28,7 +29,10 @@ def short_window(cluster):
 
 def stores_of(cluster, path):
     return {
-        store for store in cluster.stores for found in cluster.store_files(store) if found.name.startswith(path.name)
+        store
+        for store in cluster.stores
+        for found in cluster.store_files(store)
+        if name_first(found).startswith(path.name)
     }
 
 

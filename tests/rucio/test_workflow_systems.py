@@ -2,7 +2,7 @@
 
 import os
 import zlib
-from uuid import uuid4
+from uuid import uuid1, uuid4
 
 import pytest
 
@@ -250,3 +250,39 @@ def test_only_a_collection_has_a_hash_in_its_name_and_only_a_rule_purges(cluster
         prod.lfns2pfns("A", ["prod:a#b"], scheme="https")
     with pytest.raises(RucioError, match="can only be false"):
         prod.add_dataset("prod", "purged", meta={"purge_replicas": True})
+
+
+@pytest.mark.parametrize("written", ["in place", "by a pilot"])
+@pytest.mark.parametrize("attaching", [False, True])
+def test_a_later_registration_gives_a_guid_that_is_lacking_and_cannot_state_another(
+    prod, lying, staged_out, written, attaching
+):
+    file = lying(f"/store/{uuid4()}") if written == "in place" else staged_out()
+    prod.add_dataset("prod", dataset := uuid4().hex)
+
+    def register(guid):
+        files = [file | {"meta": {"guid": guid and str(guid)}}]
+        if attaching:
+            prod.add_files_to_datasets([did(dataset) | {"dids": files, "rse": "A"}], ignore_duplicate=True)
+        else:
+            prod.add_replicas("A", files)
+        return prod.get_metadata("prod", file["name"])["guid"]
+
+    assert register(None) is None
+    guid = uuid4()
+    assert register(guid) == register(guid) == register(None) == guid.hex
+    with pytest.raises(RucioError, match=f"(?s)^FileConsistencyMismatch.*has the GUID {guid}"):
+        register(uuid4())
+
+
+def test_an_upload_that_names_a_guid_is_held_to_it_but_not_one_that_draws_it(cluster, prod, tmp_path):
+    file = facts(path := tmp_path / "drawn")
+    item = {"path": str(path), "rse": "A", "did_scope": "prod"}
+    prod.upload([item])
+    first = prod.get_metadata("prod", "drawn")["guid"]
+    prod.upload([item | {"rse": "B"}])
+    with pytest.raises(RucioError, match=r"^FileConsistencyMismatch"):
+        prod.add_replicas("B", [did("drawn") | file | {"state": "C", "meta": {"guid": uuid1().hex}}])
+    wanted = {"store": "B", "files": [file | {"did": "prod:drawn", "guid": str(uuid4())}]}
+    assert "has the GUID" in str(cluster.client.post("/v1/uploads", wanted))
+    assert prod.get_metadata("prod", "drawn")["guid"] == first

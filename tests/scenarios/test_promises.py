@@ -11,6 +11,7 @@ import urllib3
 
 from kestrel.model.errors import InsufficientAccountLimit
 from tests.support.cluster import wait_until
+from tests.support.stored import name_first
 
 GRID = """
 [stores.HOME]
@@ -46,7 +47,7 @@ def new_dataset(cluster, tmp_path):
 
 
 def paths(cluster, store, name):
-    return [path for path in cluster.store_files(store) if path.name.startswith(f"{name}.")]
+    return [path for path in cluster.store_files(store) if name_first(path).startswith(f"{name}.")]
 
 
 def whole_at(cluster, store, dataset):

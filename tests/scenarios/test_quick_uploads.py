@@ -15,6 +15,7 @@ from kestrel.standin.power import LOSSES, cut_power
 from tests.support.cluster import wait_until
 from tests.support.rucio import Rucio
 from tests.support.stopwatch import Stopwatch
+from tests.support.stored import glob_at, name_first
 from tests.support.xrootd import running_xrootd, running_xrootd_cluster, wait_for_marker
 
 STANDINS = '[stores.HOME]\nsettling = "10min"\n[stores.NEAR]\n[stores.FAR]\n'
@@ -122,12 +123,12 @@ def test_an_upload_to_xrootd_takes_seconds(cluster, rucio, xrootd, tmp_path, sto
     timed_upload(cluster, rucio, client, path := new_file(tmp_path), store, second_rule=False)
 
     def found():
-        return [one for root in xrootd[store] for one in root.glob(f"mei/*/{path.name}.*")]
+        return [one for root in xrootd[store] for one in glob_at(root, f"mei/*/{path.name}.*")]
 
     if "afterwards" in client:
         cluster.wait_until(lambda: len(found()) < 2)
     [lying] = found()
-    assert lying.read_bytes() == path.read_bytes() and not lying.name.endswith("fffff")
+    assert lying.read_bytes() == path.read_bytes() and not name_first(lying).endswith("fffff")
 
 
 def stage_of(cluster, path):
@@ -156,7 +157,7 @@ def test_a_kill_at_any_stage_costs_only_time(cluster, rucio, tmp_path, stage, st
             cluster.kill(victim)
         work.result()
     for store in ("HOME", *listed(rucio, path)):
-        [lying] = cluster.directory.store_root(store).glob(f"mei/*/{path.name}.*")
+        [lying] = glob_at(cluster.directory.store_root(store), f"mei/*/{path.name}.*")
         assert lying.read_bytes() == path.read_bytes()
     assert len(listed(rucio, path)) > 1
 
@@ -191,12 +192,10 @@ def test_power_cuts_amid_uploads_lose_nothing_that_was_confirmed(start_cluster, 
             time.sleep(1)
             damaged += cut_power(root, state, loss, within=1)
         confirmed = [path for one in sending if (path := one.result())]
-    assert len(confirmed) >= 8 and {one.name for one in confirmed} & {
-        one.split("/")[2].split(".")[0] for one in damaged
-    }
+    assert len(confirmed) >= 8 and {one.name for one in confirmed} & {name_first(one).split(".")[0] for one in damaged}
 
     def is_whole(path):
-        return path.read_bytes() in (one.read_bytes() for one in root.glob(f"mei/*/{path.name}.*"))
+        return path.read_bytes() in (one.read_bytes() for one in glob_at(root, f"mei/*/{path.name}.*"))
 
     wait_until(lambda: all(map(is_whole, confirmed)), 120, every=1)
     cluster.check()

@@ -5,6 +5,7 @@ import zlib
 import pytest
 
 from kestrel.client.stores import Stores
+from tests.support.stored import name_first
 
 
 @pytest.fixture(scope="module", autouse=True)
@@ -15,7 +16,7 @@ def short_window(cluster):
 def lose_at_the_store(cluster, name):
     cluster.fault("GENEVA_DISK", "hang")
     for path in cluster.store_files("GENEVA_DISK"):
-        if path.name.startswith(name):
+        if name_first(path).startswith(name):
             path.unlink()
 
 

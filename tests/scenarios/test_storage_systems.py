@@ -6,6 +6,7 @@ import pytest
 
 from tests.support.cluster import wait_until
 from tests.support.rucio import Rucio
+from tests.support.stored import glob_at
 
 pytestmark = pytest.mark.slow
 
@@ -26,7 +27,7 @@ CLUSTER = {
 
 def contents(folder, pattern="*"):
     try:
-        return sorted(path.read_bytes() for path in folder.glob(pattern) if path.is_file())
+        return sorted(path.read_bytes() for path in glob_at(folder, pattern) if path.is_file())
     except FileNotFoundError:
         return None
 
@@ -61,7 +62,7 @@ def test_files_are_uploaded_copied_repaired_archived_deleted_recalled_and_read(c
     cluster.cli("upload", folder, "--to", first, "--dataset", dataset)
     place(second)
 
-    next(cluster.store_root(second).glob(f"{pattern[:-1]}1000.*")).unlink()
+    glob_at(cluster.store_root(second), f"{pattern[:-1]}1000.*")[0].unlink()
     cluster.cli("audit", "collect", second)  # The dump shows the loss.
     wait_until(lambda: held(second) == contents(folder), 120)
 

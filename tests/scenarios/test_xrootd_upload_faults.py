@@ -15,6 +15,7 @@ from tests.scenarios import test_quick_uploads
 from tests.scenarios.test_quick_uploads import ACCOUNT, SIZE, adler32_of, listed, new_file, timed_upload, upload
 from tests.support.cluster import wait_until
 from tests.support.rucio import RucioError
+from tests.support.stored import glob_at
 from tests.support.xrootd import running_xrootd_cluster, wait_for_marker
 
 pytestmark = pytest.mark.slow
@@ -107,7 +108,7 @@ def test_the_first_guard_copy_into_a_cluster_takes_seconds(cluster, rucio, serve
 def test_a_write_that_a_refused_one_has_deleted_is_not_confirmed(cluster, rucio, servers, tmp_path):
     path, first, second = two_jobs(cluster, tmp_path)
     assert first.put() and not second.put()
-    assert not any(list(one.site.root.glob(f"mei/*/{path.name}.*")) for one in servers)
+    assert not any(glob_at(one.site.root, f"mei/*/{path.name}.*") for one in servers)
     assert first.claim() == "failed"  # So that its client sends it again, and does not wait.
     sent_again(cluster, rucio, path)
 

@@ -34,13 +34,24 @@ from kestrel.standin import listings, syncs
 from kestrel.standin.access import Access
 from kestrel.standin.disk import Disk
 from kestrel.standin.front import PATIENCE, Front
+from kestrel.standin.pacing import READINGS
 from kestrel.standin.spec import PREFIX, StoreSpec, TapeSpec
 from kestrel.standin.writing import Write
 from kestrel.storage.issuer_keys import IssuerKeys
 from kestrel.storage.tokens import jwks, new_signing_key
 from tests.simulation import network, postgres
 from tests.simulation.loop import PROCESS, Process
-from tests.simulation.terms import ARCHIVE_DELAY, DISKS, SETTINGS, SETTLING, TAPES
+from tests.simulation.terms import (
+    ARCHIVE_DELAY,
+    BUFFER,
+    BUFFER_SIZE,
+    DISKS,
+    READ_DIRECTLY,
+    SEALS_BY_COPY,
+    SETTINGS,
+    SETTLING,
+    TAPES,
+)
 
 API = "https://127.0.0.1:8443"
 DAEMONS = [evaluator, mover, verifier, expirer, reaper, auditor]
@@ -120,7 +131,8 @@ def _fit_in(key):
 
 
 class Cluster:
-    def __init__(self, catalogue, folder, cells, unsynced, packs=False):
+    def __init__(self, catalogue, folder, cells, unsynced, packs=False, large=False):
+        self.large = large
         self.catalogue, self.cells, self.unsynced, self.packs = catalogue, cells, unsynced, packs
         self.stores = {
             name: StoreSpec(
@@ -131,9 +143,10 @@ class Cluster:
                 tape=TapeSpec(archive_delay=ARCHIVE_DELAY) if name in TAPES else None,
                 linger=0,
             )
-            for number, name in enumerate(DISKS + TAPES)
+            for number, name in enumerate((*DISKS, *TAPES, BUFFER))
         }
         self.watchers = []  # Each is told of each change at a store: its name, the operation and the paths.
+        self.reading_watchers = []  # Each is told the store and the path when a store has read a whole file.
         self.processes, self.crashes = {}, []
         self._mains = {"api": ("api", 0, api.main)}
         for cell in range(cells):
@@ -154,11 +167,14 @@ class Cluster:
         self._token = (await self.call("POST", "/v1/login", credentials)).body["token"]
         settings = SETTINGS | {"tokens.issuer": API} | ({"cells.births": "random"} if self.cells > 1 else {})
         settings |= {"files.pack_after": "0s"} if self.packs else {}
+        settings |= {"verify.read_directly": f"{READ_DIRECTLY}B"} if self.large else {}
         grid = ["[accounts.root]", 'scopes = ["t"]', 'quotas = { "*" = "1TB" }', "[settings]"]
         grid += [f'{name} = "{value}"' for name, value in settings.items()]
         for name, spec in self.stores.items():
             grid += [f"[stores.{name}]", f'url = "{_url(spec)}"', f'type = "{"tape" if spec.tape else "disk"}"']
             grid += ['kind = "standin"', "exclusive = true", f'settling = "{SETTLING * (name in self.unsynced)}s"']
+            grid += ['seal = "copy"'] * (name == SEALS_BY_COPY and name in self.unsynced)
+            grid += [f'capacity = "{BUFFER_SIZE}B"'] * (name == BUFFER)
         assert (answer := await self.call("POST", "/v1/apply", {"grid": "\n".join(grid)})).ok, answer
 
     async def _found(self, key):
@@ -175,6 +191,7 @@ class Cluster:
         http = Http(None)
         front = Front(spec, _url(spec), Access(API, http), http)
         front._disk.log.record = partial(self._note_change, spec.name)
+        front._disk.pacing.note = partial(self._note_stage, spec.name)
         await server.Server(front.handle, PATIENCE).listen("127.0.0.1", spec.port, None, shared=False)
 
     def _note_change(self, store, op, path, outcome, size=None, adler32=None, source=None):
@@ -182,6 +199,10 @@ class Cluster:
         (loop := asyncio.get_running_loop()).note(store, f"{op} {path} {outcome}")
         for watcher in self.watchers:
             loop.call_soon(watcher, store, op, [path, source] if source else [path])
+
+    def _note_stage(self, store, stage, began, path):
+        for watcher in self.reading_watchers if stage in READINGS else ():
+            watcher(store, path)
 
     def start(self, name):
         async def run(role, cell, main):

@@ -10,7 +10,7 @@ from pathlib import Path
 
 from kestrel.standin.faults import set_fault
 from tests.simulation.loop import OUTSIDE
-from tests.simulation.terms import ARCHIVE_DELAY, DISKS, SETTLING, TAPES
+from tests.simulation.terms import ARCHIVE_DELAY, BUFFER, DISKS, SETTLING, TAPES
 
 log = logging.getLogger(__name__)
 
@@ -108,16 +108,16 @@ class Faults:
         self._begin("catalogue", partial(fault, f"cell{self.luck.randrange(self.cluster.cells)}"))
 
     async def damage(self):
-        """A listed copy vanishes, or rots behind its cached checksum. Another store has the file."""
+        """A listed copy vanishes, or rots behind its cached checksum. Another store has the file, and no carousel's."""
         good = [
             (file.name, place, copy)
             for file in self.orders.files
             for place, copy in self.judge.copies[file.name].items()
-            if copy.listed and copy.until == math.inf
+            if copy.listed and copy.until == math.inf and copy.store != BUFFER
         ]
         spared = [one for one in good if any(name == one[0] and copy.store != one[2].store for name, _, copy in good)]
         name, (store, path), copy = self.pick(spared)
-        self._spoil(store, path)
+        copy.rotten = self._spoil(store, path)
         self.judge.seen["copy damaged"] += 1
         self.judge.note_damage(name, copy)
 

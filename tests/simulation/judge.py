@@ -5,22 +5,23 @@ import logging
 import math
 import time
 from collections import Counter, defaultdict
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from itertools import combinations
 from pathlib import Path
 from urllib.parse import urlsplit
 
 from kestrel.standin.spec import PREFIX
-from tests.simulation.terms import ARCHIVE_DELAY, TAPES, TOKEN_LIFE
+from tests.simulation.terms import ARCHIVE_DELAY, BUFFER, READ_DIRECTLY, TAPES
+from tests.simulation.witnesses import Witnesses
+from tests.support.stored import name_first
 
 log = logging.getLogger(__name__)
 
 LOSS, WRONG, UNLOCKED, CHECK, UNSETTLED = "1 loss", "2 wrong answer", "3 copy taken", "4 check", "5 unsettled"
-WITNESS_AGE = TOKEN_LIFE + 5  # Seconds before a deletion lands, in which its witness is assumed to survive.
 PATIENCE = 300  # Seconds after the last fault.
 
 
-@dataclass
+@dataclass(eq=False)
 class Copy:
     """A path that has had a file's right bytes."""
 
@@ -30,6 +31,12 @@ class Copy:
     listed: bool = False
     damaged: bool = False  # By the story.
     must_be_missed: bool = False  # Kestrel must find that out with no reader's help.
+    struck: bool = False  # Damaged, and by no power cut. Those may cost a copy, but never a confirmed file.
+    rotten: bool = False  # It is still there, with its size and its cached checksum.
+    listed_at: float = 0  # When it was last seen listed.
+    locked_at: float = 0  # When it was last seen locked. It became spare after that.
+    readings: list[float] = field(default_factory=list)  # When its store read it whole, while it was good.
+    reports: list[float] = field(default_factory=list)
 
 
 def _counts(copy, asked_at):
@@ -42,10 +49,11 @@ class Judge:
     def __init__(self, cluster, orders):
         self.cluster, self.orders = cluster, orders
         self.copies = defaultdict(dict)  # By file, and then by store and path.
-        self.damaged_at = {}  # By file. Power cuts do not count: they may cost a copy, but never a confirmed file.
         self.breaches, self.seen = [], Counter()  # The second shows that the story has come about.
         self._unnoticed, self._met, self._looks, self._is_settling = [], set(), 0, False
+        self._listed_at, self._resting_on_buffer = 0, set()
         cluster.watchers.append(self._note_change)
+        cluster.reading_watchers.append(self._note_reading)
 
     def breach(self, invariant, text):
         log.error("BREACH %s: %s", invariant, text)
@@ -58,18 +66,30 @@ class Judge:
     def note_confirmation(self, file):
         self.orders.catch_up()
         self.seen["upload confirmed"] += 1
-        if not (file.doomed or self.holders(file.name) or file.name in self.damaged_at):
+        if not (file.doomed or self.holders(file.name) or self._was_struck(file.name)):
             self.breach(LOSS, f"the upload of {file.name} is confirmed, and no store has its bytes")
         file.confirmed = True
 
     def note_damage(self, name, copy, *, by_power_cut=False):
-        copy.until, copy.damaged = time.time(), True
+        copy.until, copy.damaged, copy.struck = time.time(), True, not by_power_cut
         self.orders.catch_up()
         self.orders.forget_copies(lambda rule, file: file.name == name)
-        if not by_power_cut:
-            self.damaged_at[name] = time.time()
-        elif self.orders.dids[name] in self.orders.files and not (self.holders(name) or name in self.damaged_at):
+        if self.orders.dids[name] in self.orders.files and not (self.holders(name) or self._was_struck(name)):
             self.breach(LOSS, f"a power cut at {copy.store} took the last good bytes of {name}")
+
+    def note_report(self, name, store):
+        for copy in self.copies[name].values():
+            if copy.store == store:
+                copy.reports.append(time.time())
+
+    def _note_reading(self, store, path):
+        copy = self.copies.get(name_first(path).partition(".")[0], {}).get((store, path))
+        if copy and copy.until == math.inf:
+            copy.readings.append(time.time())
+            log.info("%s has read %s", store, path)
+
+    def _was_struck(self, name):
+        return any(copy.struck for copy in self.copies[name].values())
 
     def _is_whole(self, name):
         return not any(copy.damaged for copy in self.copies[name].values())
@@ -77,7 +97,7 @@ class Judge:
     def _note_change(self, store, op, paths):
         self.seen["dark file deleted"] += op == "delete" and paths[0].startswith("litter")
         for path in paths:
-            if not (file := self.orders.dids.get(path.rpartition("/")[2].partition(".")[0])):
+            if not (file := self.orders.dids.get(name_first(path).partition(".")[0])):
                 continue
             place, copy = Path(self.cluster.stores[store].root, path), self.copies[file.name].get((store, path))
             was_good, is_good = copy and copy.until == math.inf, place.is_file() and place.read_bytes() == file.data
@@ -96,8 +116,7 @@ class Judge:
         self.seen["copy deleted" if left else "last copy deleted"] += copy.listed
         if file.doomed or not (file.confirmed or file.written):
             return
-        if not left and time.time() > self.damaged_at.get(file.name, 0) + WITNESS_AGE:
-            self.breach(LOSS, f"the last good bytes of {file.name} went from {copy.store}")
+        self._judge_witnesses(file, copy, left)
         for rule in self.orders.rules_over(file) if copy.listed and copy.store not in left else ():
             total, tapes = rule.met.get(file.name, (0, 0))
             allowed = self.orders.allowed(rule.stores | rule.former_stores)
@@ -108,6 +127,17 @@ class Judge:
             if copy.store in allowed and (short or short_of_tapes):
                 had = f"rule {rule.id} had {total} copies of {file.name}, {tapes} on tape"
                 self.breach(UNLOCKED, f"{had}, and the one at {copy.store} went, leaving {sorted(kept)}")
+
+    def _judge_witnesses(self, file, copy, left):
+        large = self.cluster.large and len(file.data) > READ_DIRECTLY
+        witnesses = Witnesses(self.copies[file.name].values(), large, file.name not in self._resting_on_buffer)
+        if not left and not witnesses.excuse(copy):
+            self.breach(LOSS, f"the last good bytes of {file.name} went from {copy.store}")
+        elif copy.listed and not witnesses.of(copy):
+            self.breach(LOSS, f"{file.name} went from {copy.store}, and no witness had been read for that")
+        elif left == {BUFFER} and not witnesses.excuse(copy):
+            self._resting_on_buffer.add(file.name)
+        self.seen["witness failed in the time assumed"] += not left
 
     async def look(self):
         """Returns the progress of the rules."""
@@ -120,6 +150,7 @@ class Judge:
     async def _look_at_replicas(self):
         self.orders.catch_up()
         files, asked_at, self._unnoticed = self.orders.files, time.time(), []
+        self._listed_at = asked_at
         if not files:
             return
         dids = [{"scope": "t", "name": file.name} for file in files]
@@ -135,7 +166,7 @@ class Judge:
                 for url in urls:
                     copy = self.copies[file.name].get((store, path := urlsplit(url).path.removeprefix(PREFIX)))
                     if copy and (copy.damaged or copy.until >= asked_at):
-                        copy.listed = True
+                        copy.listed, copy.listed_at = True, asked_at
                         self._unnoticed += [f"{path} is still listed at {store}"] * copy.must_be_missed
                         self.seen["replica listed"] += 1
                     else:
@@ -188,6 +219,9 @@ class Judge:
                 locks = [lock for lock in answers[rule].lines if lock["name"] == file.name]
                 if len(locks) == rule.copies and all(lock["state"] == "OK" for lock in locks):
                     stores[file][rule] = own = {lock["rse"] for lock in locks}
+                    for copy in self.copies[file.name].values():
+                        if copy.store in own and copy.listed_at == self._listed_at:
+                            copy.locked_at = self._listed_at
                     self._judge_tapes(rule, file, own, numbers[rule].body.get("tapes"))
         for file, of_rules in stores.items():
             self._judge_apart(file, of_rules)

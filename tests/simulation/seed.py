@@ -11,7 +11,7 @@ import sys
 from pathlib import Path
 
 from tests.simulation import hashes
-from tests.simulation.terms import UNSYNCED
+from tests.simulation.terms import STRAINED, UNSYNCED
 
 
 def _log_to(file, loop, process):
@@ -31,6 +31,7 @@ def main(folder, seed=0, cells=0, steps=0, themes=()):
 
     loop = take_over(seed)
     from kestrel.catalogue.db.migrate import migrate
+    from kestrel.runner.reading_slots import ReadingSlots
     from tests.simulation import costs, postgres
     from tests.simulation.cluster import Cluster
     from tests.simulation.story import Story
@@ -45,7 +46,10 @@ def main(folder, seed=0, cells=0, steps=0, themes=()):
         if costs.NAME in themes:
             story = costs.Costs(Cluster(catalogue, folder, cells, unsynced="", packs=True))
         else:
-            cluster = Cluster(catalogue, folder, cells, UNSYNCED[seed % len(UNSYNCED)], packs=not seed % 2)
+            unsynced, large = UNSYNCED[seed % len(UNSYNCED)], seed % 5 >= 3
+            cluster = Cluster(catalogue, folder, cells, unsynced, packs=not seed % 2, large=large)
+            if large:
+                ReadingSlots.is_strained = lambda _, store: store.name in STRAINED
             story = Story(cluster, seed, themes)
         outcome = loop.run_until_complete(story.play(steps))
         (folder / "outcome").write_text(json.dumps(outcome | {"seconds": loop.now, "digest": loop.digest.hexdigest()}))

@@ -5,6 +5,7 @@ import logging
 import random
 from itertools import islice
 
+from tests.simulation.carousels import Carousels
 from tests.simulation.faults import Faults
 from tests.simulation.judge import Judge
 from tests.simulation.orders import Orders
@@ -41,6 +42,7 @@ class Story:
         self.cluster, self.luck, orders = cluster, _Luck(f"story {seed}"), Orders()
         self.judge = Judge(cluster, orders)
         self.users, self.faults = (kind(cluster, orders, self.judge, self.luck) for kind in (Users, Faults))
+        self.carousels = Carousels(self.users)
         self.odds = dict(ALWAYS)
         for theme in themes or [one for one in THEMES if self.luck.random() < 0.65]:
             self.odds |= THEMES[theme]
@@ -66,7 +68,7 @@ class Story:
 
     async def _step(self, kind):
         try:
-            await getattr(self.users if hasattr(self.users, kind) else self.faults, kind)()
+            await next(getattr(one, kind) for one in (self.users, self.faults, self.carousels) if hasattr(one, kind))()
         except NothingToChoose:
             return
         await asyncio.sleep(self.luck.choice(PAUSES))
@@ -84,5 +86,6 @@ class Story:
                 if copy.damaged and not copy.must_be_missed:
                     await self.users.suspect(name, copy.store)
         await asyncio.sleep(2)
+        await self.carousels.finish()
         await self.judge.settle()
         await self.judge.check()

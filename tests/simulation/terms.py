@@ -1,11 +1,15 @@
 """The simulated grid, its settings, which shorten the waits that would take hours or days, and the stories' themes."""
 
 DISKS, TAPES = tuple("ABCD"), tuple("TUV")
+STRAINED = "AC"  # Where files count as large, the witnesses at these are pulled by other stores.
+BUFFER, BUFFER_SIZE = "E", 6000  # Only carousels use it.
 ARCHIVE_DELAY = 2  # From a write until the file is on tape.
 SETTLING = 12  # For so long after a write, a store that does not sync can lose it.
 UNSYNCED = ("CD", "BCDTU", "ABCDTUV")  # A seed has one of these.
+SEALS_BY_COPY = "D"
 ERASURE_WINDOW = 20
 TOKEN_LIFE = 10  # How long a deletion that was decided may take to land.
+READ_DIRECTLY = 500  # Bytes, in the seeds where files count as large.
 GRACE = 10
 
 SETTINGS = {
@@ -32,5 +36,6 @@ THEMES = {
     "damage": {"damage": 2.5, "report": 1},
     "kills": {"kill": 2, "ambush": 2},
     "sickness": {"sicken": 2.5},
+    "carousels": {"carousel": 1, "free": 2},
     "outages": {"cut_off": 1},
 }

@@ -11,10 +11,10 @@ from tests.simulation.runs import Runs
 pytestmark = pytest.mark.timeout(1500)
 # For each file. Lower a limit with each gain. `python -m tests.simulation.costs --functions` shows who calls.
 MOST = {
-    "small lock": {"calls": 40, "statements": 0.2, "requests": 0},
-    "small copy": {"calls": 480, "statements": 0.25, "requests": 2.2},
-    "small deletion": {"calls": 370, "statements": 0.25, "requests": 2.1},
-    "large deletion": {"calls": 850, "statements": 0.35, "requests": 4.2},
+    "small lock": {"calls": 40, "statements": 0.16, "requests": 0},
+    "small copy": {"calls": 480, "statements": 0.18, "requests": 2.1},
+    "small deletion": {"calls": 370, "statements": 0.22, "requests": 2.1},
+    "large deletion": {"calls": 850, "statements": 0.32, "requests": 4.2},
 }
 
 

@@ -247,7 +247,9 @@ class Users:
         await self.suspect(file.name, self.pick([copy.store for copy in self.judge.copies[file.name].values()]))
 
     async def suspect(self, name, store):
-        await self._call("POST", "/v1/suspects", {"replicas": [{"did": f"t:{name}", "store": store}]})
+        answer = await self._call("POST", "/v1/suspects", {"replicas": [{"did": f"t:{name}", "store": store}]})
+        if answer.ok and not answer.body[0]["error"]:
+            self.judge.note_report(name, store)
 
 
 def _order(did):

@@ -11,6 +11,11 @@ import psycopg
 from kestrel.launcher.planning.plan import Plan
 from tests.support.cluster import wait_until
 
+# WAL is also kept until it is summarised, which a checkpoint only sets off.
+AWAIT_SUMMARY = """DO $$ BEGIN WHILE current_setting('summarize_wal') = 'on'
+    AND (pg_get_wal_summarizer_state()).summarized_lsn < (pg_control_checkpoint()).redo_lsn
+    LOOP PERFORM pg_sleep(0.05); END LOOP; END $$"""
+
 
 def now(cluster):
     """The time of day, as backups tell it. A release's catalogue answers this too."""
@@ -32,7 +37,8 @@ def wait_until_backed_up(cluster):
 
 def write_wal(cluster, segments):
     """Then the server drops whatever it need not keep."""
-    as_admin(cluster, *segments * ["SELECT pg_logical_emit_message(true, '', ''), pg_switch_wal()"], "CHECKPOINT")
+    writes = segments * ["SELECT pg_logical_emit_message(true, '', ''), pg_switch_wal()"]
+    as_admin(cluster, *writes, "CHECKPOINT", AWAIT_SUMMARY, "CHECKPOINT")
 
 
 def as_admin(cluster, *statements):

@@ -27,12 +27,14 @@ from kestrel.client import Client
 from kestrel.client.private_files import write_private
 from kestrel.client.profile import read_rucio_config
 from kestrel.launcher.directory import Directory
+from kestrel.launcher.errors import LaunchError
 from kestrel.launcher.planning.plan import Plan
 from kestrel.launcher.processes import roster
 from kestrel.launcher.processes.listing import list_processes
 from kestrel.standin.faults import set_fault
 from kestrel.standin.log import read_log
-from tests.support import clocks
+from tests.support import clocks, ports
+from tests.support.stored import glob_at, name_first
 
 # Dozens of clusters run at once. One that needs more than a process of each kind says so in its settings.
 os.environ["KESTREL_CORES"] = "1"
@@ -146,10 +148,17 @@ class Cluster:
     def start(self, *options, settings=None, **running):
         """After `stop`, this resumes. The cluster never outlives this process."""
         pairs = [f"--set={key}={value}" for key, value in (settings or {}).items()]
-        return self.cli("up", "--detach", f"--until-exit-of={os.getpid()}", *pairs, *options, timeout=280, **running)
+        said = self.cli("up", "--detach", f"--until-exit-of={os.getpid()}", *pairs, *options, timeout=280, **running)
+        self._hold_ports()
+        return said
 
     def stop(self):
+        self._hold_ports()  # It may have gained some.
         self.cli("down", timeout=280)
+
+    def _hold_ports(self):
+        with suppress(LaunchError):  # The test may have left it no plan.
+            ports.hold(Plan.load(self.directory).ports())
 
     # Talking to it.
 
@@ -251,8 +260,8 @@ class Cluster:
     def store_root(self, store):
         """It first lets the reaper delete what clients wrote there, which stays for a moment beside Kestrel's copy."""
         root = self.directory.store_root(store)
-        if written := set(root.glob("*/*/*fffff")) - self._lingering:
-            ids = [int(path.name.rpartition(".")[2].partition("-")[0], 16) for path in written]
+        if written := set(glob_at(root, "*/*/*fffff")) - self._lingering:
+            ids = [int(name_first(path).rpartition(".")[2].partition("-")[0], 16) for path in written]
             try:
                 wait_until(lambda: not self.sql(_CLIENTS_PATHS, [ids, store]), 40)
             except psycopg.OperationalError:  # The test has stopped the catalogue.

@@ -8,7 +8,9 @@ from kestrel.catalogue.db.connections import Pool
 
 NO_FENCE = """
     CREATE FUNCTION public.pg_logical_emit_message(boolean, text, text) RETURNS pg_lsn LANGUAGE plpgsql AS
-    $$ BEGIN RAISE 'no standby confirms it' USING errcode = 'admin_shutdown'; END $$"""
+    $$ BEGIN RAISE 'no standby confirms it' USING errcode = 'admin_shutdown'; END $$;
+    CREATE FUNCTION public.current_setting(text) RETURNS text LANGUAGE sql STABLE
+    RETURN CASE $1 WHEN 'synchronous_standby_names' THEN 'promoted' ELSE pg_catalog.current_setting($1) END"""
 
 
 @asynccontextmanager

@@ -12,6 +12,7 @@ from kestrel.catalogue.lifecycle.uploads import Upload
 from tests.support.cluster import wait_until
 from tests.support.rig import did
 from tests.support.rucio import RucioError
+from tests.support.stored import glob_at
 
 
 def figures(data):
@@ -38,7 +39,7 @@ async def register_early(rig, name, store, data, md5=None):
 def lying_in(roots, scope, name):
     """None of them, if one goes meanwhile."""
     try:
-        return [path.read_bytes() for root in roots for path in root.glob(f"{scope}/*/{name}.*")]
+        return [path.read_bytes() for root in roots for path in glob_at(root, f"{scope}/*/{name}.*")]
     except FileNotFoundError:
         return []
 

@@ -15,13 +15,19 @@ EAGER = {"files.pack_after": "0s"}
 _SOME = """SELECT pack_files(
     ARRAY(SELECT file FROM file_states WHERE (hashint8(file + $1) & 255) < $2 LIMIT 1000), 'infinity')"""
 _CLAIMS = "SELECT pack_claims(-9223372036854775808, 1000, 1)"
+_CLUES = "SELECT pack_clues('claim', 0, 0, 1000, 2)"
 _WHOLE = {"dids": "all_dids", "file_states": "all_states", "contents": "all_contents", "directory": "all_claims"}
 _run, _rows, _execute = Database.run, Tx.rows, psycopg.Cursor.execute
 
 
 async def pack_some(db, share=1.0, salt=0):
     """Whatever the files are doing."""
-    return await _run(db, lambda tx: tx.value(_SOME, salt, int(share * 256)))
+
+    async def work(tx):
+        await tx.execute(_CLUES)
+        return await tx.value(_SOME, salt, int(share * 256))
+
+    return await _run(db, work)
 
 
 @contextmanager

@@ -10,7 +10,8 @@ from contextlib import contextmanager
 from pathlib import Path
 from urllib.parse import urlsplit
 
-from kestrel.launcher.processes import binaries, tether
+from kestrel.launcher import tether
+from kestrel.launcher.processes import binaries
 from kestrel.launcher.processes.locks import locked
 from kestrel.launcher.processes.ports import free_ports
 from tests.support.cluster import wait_until

@@ -1,5 +1,6 @@
 """A cluster run by the code of a release, taken from git, for testing that today's code carries it over."""
 
+import inspect
 import io
 import os
 import subprocess
@@ -10,6 +11,7 @@ from types import MappingProxyType
 
 import pytest
 
+from kestrel.launcher.processes import ports
 from tests.support.cluster import Cluster
 
 RELEASES = "0c053eb", "44018e1", "314d8600", "198365fd", "f1f6b50d"
@@ -42,6 +44,8 @@ def released_source(folder, commit):
         pytest.skip(f"this needs the commit {commit}, and so a clone with its history")
     with tarfile.open(fileobj=io.BytesIO(archive.stdout)) as tar:
         tar.extractall(folder, filter="data")
+    with (folder / "src/kestrel/launcher/ports.py").open("a") as own:  # Or it could take another test's ports.
+        own.write(inspect.getsource(ports._reserve))
     return folder / "src"
 
 

@@ -36,6 +36,7 @@ from kestrel.verification.uploads import UploadChecker
 from tests.support import clocks
 from tests.support.database import migrate_quickly
 from tests.support.standins import Issuer, Standins
+from tests.support.stored import rglob_at
 
 DAEMONS = [evaluator, mover, verifier, expirer, reaper, auditor]
 STORES = {"A": {}, "B": {}, "C": {}}
@@ -217,7 +218,7 @@ class Rig:
 
     def on_disk(self, name):
         """The file's copies, as {store: path}, judged from the stores' folders."""
-        return {store: path for store, site in self.sites.sites.items() for path in site.root.rglob(f"{name}.*")}
+        return {store: path for store, site in self.sites.sites.items() for path in rglob_at(site.root, f"{name}.*")}
 
     async def until_on_disk(self, name, stores):
         async def there():

@@ -15,11 +15,11 @@ from html import unescape
 import requests
 
 from kestrel.launcher.processes import binaries
-from kestrel.launcher.processes.ports import free_ports
 from kestrel.model.access_keys import AccessKeys
 from kestrel.model.stores import Store, StoreKind
 from kestrel.storage.s3.signing import prefix_of, signed_url
 from tests.support.cluster import wait_until
+from tests.support.ports import held_ports
 from tests.support.standins import store_ids, wait_for_port
 
 KEYS = AccessKeys("kestrel-test", "not/to+be-shown-anywhere")
@@ -35,7 +35,7 @@ class Seaweed:
     def __init__(self, folder, identity=None):
         self._folder, self._identity = folder, identity
         names = [f"{part}.port{more}" for part in ("s3", "master", "volume", "filer") for more in ("", ".grpc")]
-        self._ports = dict(zip(names, free_ports(len(names)), strict=True))
+        self._ports = dict(zip(names, held_ports(len(names)), strict=True))
         self.url = f"http{'s' * bool(identity)}://127.0.0.1:{self._ports['s3.port']}"
         self.keys_file = folder / "credentials"
         self.http = requests.Session()

@@ -13,9 +13,9 @@ from urllib.parse import urlsplit
 from uuid import uuid4
 
 from kestrel.launcher.processes import binaries, unprivileged
-from kestrel.launcher.processes.ports import free_ports
 from kestrel.model.stores import Store, StoreKind
 from tests.support.cluster import wait_until
+from tests.support.ports import held_ports
 from tests.support.standins import Site, store_ids, wait_for_port
 
 # XRootD cannot be told which address to listen on, so `xrd.allow` turns away every peer but this machine.
@@ -120,7 +120,7 @@ def running_xrootd(folder, issuer_url, identity, name="XROOTD", export="", more=
     `syncing` gives it Kestrel's checksum program, and `persist=False` leaves out a line that the docs ask for.
     With `mounted=False` its site has not said that the disk is there.
     """
-    [port] = free_ports(1)
+    [port] = held_ports(1)
     url = f"https://127.0.0.1:{port}/data/"
     _configure(folder, port, url, issuer_url, identity, more + (export and f"all.export /data{export}\n"), **how)
     with _running("xrootd", folder, port):
@@ -177,7 +177,7 @@ def running_xrootd_cluster(folder, issuer_url, identity, servers=2, lookup=5, fu
     `lookup` is how many seconds the redirector waits for a server to claim a name. XRootD's default is 5.
     `full` is configuration that leaves the servers no room. They may then not have joined yet.
     """
-    manager_port, *ports = free_ports(2 + servers)
+    manager_port, *ports = held_ports(2 + servers)
     store = Store(next(store_ids), "CLUSTER", f"https://127.0.0.1:{ports[0]}/data/", kind=StoreKind.XROOTD_CLUSTER)
     members = [Member(folder / str(number), port, store) for number, port in enumerate(ports)]
     with ExitStack() as stack:

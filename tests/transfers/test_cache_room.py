@@ -19,6 +19,7 @@ from kestrel.storage.busy import Busy
 from kestrel.storage.errors import Failure, NoServerWithRoom, StorageError
 from kestrel.storage.webdav.driver import WebDav
 from tests.support.rule_steps import sql
+from tests.support.stored import name_first
 from tests.transfers.test_recalls import archive, stagings  # noqa: F401
 from tests.transfers.test_space import cache
 
@@ -33,7 +34,7 @@ async def keep(rig, dataset, store):
 
 
 def datasets_at(rig, store):
-    return {path.name.partition("-")[0] for path in rig.files_at(store)}
+    return {name_first(path).partition("-")[0] for path in rig.files_at(store)}
 
 
 def make_room(rig, *sizes, **options):
@@ -177,7 +178,7 @@ async def test_nothing_is_recalled_for_a_store_that_has_no_room(start, stagings)
         await archive(rig, "set", 5)
         rule = await rig.add_rule("set", "B")
         assert "B is full" in await rig.until("SELECT min(error) FROM tasks WHERE job = 'copy' AND attempts >= 4")
-        assert sum(map(len, stagings)) == 2
+        assert not stagings
         await rig.change("B", capacity=500)
         await rig.until_state(rule)
 

@@ -4,6 +4,7 @@ import os
 import time
 
 from kestrel.catalogue.copies.space import USE_PRECISION
+from tests.support.stored import name_first
 
 CLUSTER = {
     "grid": """
@@ -43,4 +44,9 @@ def test_a_cache_keeps_what_was_looked_up_or_copied_from_it(cluster, tmp_path):
     place("source", "OTHER", source="CACHE")
     place("new1", "CACHE")
     place("new2", "CACHE")
-    assert {path.name.partition(".")[0] for path in cluster.store_files("CACHE")} == {"read", "source", "new1", "new2"}
+    assert {name_first(path).partition(".")[0] for path in cluster.store_files("CACHE")} == {
+        "read",
+        "source",
+        "new1",
+        "new2",
+    }

@@ -78,6 +78,14 @@ async def test_a_drain_carries_that_copy_away_and_to_a_cache_only_if_told_to(sta
     assert set(rig.on_disk("set-0")) == set(ends_at)
 
 
+WITH_FORMER_DOOR = """ALTER FUNCTION replicas_at RENAME TO later_replicas_at;
+CREATE FUNCTION replicas_at(wanted integer, bigint, bigint) RETURNS SETOF replicas LANGUAGE sql
+AS 'SELECT * FROM replicas WHERE store = wanted';
+{};
+DROP FUNCTION replicas_at;
+ALTER FUNCTION later_replicas_at RENAME TO replicas_at"""  # When that migration runs, it still gives all columns.
+
+
 @pytest.mark.parametrize("kept", [True, False])
 async def test_the_upgrade_moves_the_held_bytes_to_that_copy(start, kept):
     rig = await unwanted(start, purge=not kept)
@@ -86,7 +94,7 @@ async def test_the_upgrade_moves_the_held_bytes_to_that_copy(start, kept):
     await sql(rig, "DELETE FROM counters WHERE kind = 'held'")
     await sql(rig, "INSERT INTO counters VALUES (1, 1, 100, 'held', $1, 0)", rig.store("A").id)
     [script] = (one.read_text() for one in MIGRATIONS if one.stem.endswith("last_copy_outside_caches"))
-    await rig.db.run(lambda tx: tx.connection.execute(script))
+    await rig.db.run(lambda tx: tx.connection.execute(WITH_FORMER_DOOR.format(script)))
     assert await sql(rig, HELD) == [("B",)]
     [replica] = [one for one in (await rig.file("set-0")).available if one.store == rig.store("A").id]
     assert replica.cached_at and replica.cached == kept

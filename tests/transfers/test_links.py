@@ -1,5 +1,6 @@
 """Costs, caps and cuts of links, and the sharing of tape, on real processes. Each test has stores of its own."""
 
+import asyncio
 import os
 import ssl
 import time
@@ -9,7 +10,9 @@ from urllib.request import Request, urlopen
 import pytest
 
 from kestrel.standin.library import work_done
+from kestrel.standin.spec import TapeSpec
 from tests.support.cluster import Cluster, wait_until
+from tests.support.stored import rglob_at
 
 TRIOS = ["FOUR", "COST", "NEAR", "CAP", "CUT", "OFF", "LAG", "LOCK", "DUMB", "MUTE"]
 TAPES = {
@@ -183,7 +186,7 @@ def test_a_stops_copy_is_locked_until_its_rule_needs_it_no_more(site, end):
         site.client.remove_rule(rule)
     site.cli("store", "set", "LOCK3", "--capacity", "1GB")
     wait_until(lambda: not site.store_files("LOCK2"), 120)
-    assert not site.sql(stops) and len(list(site.store_root("LOCK1").rglob(f"{end}.*"))) == 3
+    assert not site.sql(stops) and len(rglob_at(site.store_root("LOCK1"), f"{end}.*")) == 3
 
 
 def test_two_distant_tape_stores_share_one_crossing_through_a_disk_beside_them(site):
@@ -258,3 +261,16 @@ def test_a_slow_destination_does_not_hold_the_buffer_against_others(site):
     site.meet(site.ask("other", "A", account="ada"))
     assert site.client.progress(slow).ok < 5
     site.cli("rule", "remove", slow)
+
+
+async def test_files_go_round_although_a_tape_that_brings_nothing_has_a_link(start):
+    rig = await start(T={"tape": TapeSpec(archive_delay=0, mount_delay=3600)})
+    await rig.fill("set", "A", 3)
+    await rig.link(("A", "C", {"off": True}))
+    await rig.set("transfer.relocate_after", "2s")
+    async with rig.running():
+        await rig.place("set", "A", "T")
+        rule = await rig.add_rule("set", "C")
+        await rig.until("SELECT count(*) FROM broken_links")
+        await asyncio.wait_for(rig.until_state(rule), 40)
+    assert len(rig.events("B")) == 3

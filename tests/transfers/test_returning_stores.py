@@ -10,6 +10,7 @@ from kestrel.daemons import mover, verifier
 from kestrel.verification import unseen_cuts
 from kestrel.verification.returns import Returns
 from tests.support.rig import eventually
+from tests.support.stored import name_first
 from tests.support.trust import Doubts
 from tests.transfers import test_saving
 from tests.transfers.test_saving import claimed, cut, holders
@@ -96,7 +97,8 @@ async def test_each_loss_that_no_sample_sees_is_unlisted_once_it_would_have_sett
     assert await listed_at(rig, "A") == 3 and await listed_at(rig, "B") == 5
 
 
-async def test_that_check_costs_one_request_and_only_where_a_cut_can_take_a_replica(start, calls):
+@pytest.mark.parametrize("kind", ["standin", "dcache"])
+async def test_that_check_costs_one_request_and_only_where_a_cut_can_take_a_replica(start, calls, kind):
     rig = await start()
     for name in "AC":
         await rig.change(name, settling=test_saving.SETTLING)
@@ -105,9 +107,10 @@ async def test_that_check_costs_one_request_and_only_where_a_cut_can_take_a_repl
     for store in "BAC":
         file = await rig.upload("f", store)
     assert await rig.value("SELECT array_agg(store) FROM tasks WHERE job = 'recheck'") == [rig.store("A").id]
+    await rig.change("A", kind=kind)
     calls.clear()
     await verifier.Verifier(rig.context).probe(Doubts(rig).task("recheck", "A", file), file.id)
-    assert len([url for _, url in calls if "/f." in url]) == 1
+    assert len([url for _, url in calls if name_first(url).startswith("f.")]) == 1
 
 
 @pytest.mark.parametrize("running", [False, True])

@@ -30,6 +30,7 @@ from kestrel.storage.errors import StorageError
 from kestrel.storage.webdav.driver import WebDav
 from tests.support.rig import did, eventually, only
 from tests.support.standins import speaking
+from tests.support.stored import name_first
 from tests.support.watching import each_request
 from tests.transfers.test_upload_copies import kinds, tickets_for
 from tests.transfers.test_upload_troubles import free, unclaimed
@@ -113,7 +114,9 @@ async def test_an_upload_is_written_once_for_at_most_five_calls(grid, calls, dat
         await settle(rig)
     async with rig.running(verifier, mover, reaper):
         await eventually(lambda: holders(rig))
-    about_it = [method for method, url in calls if url.startswith(rig.store("A").url) and "/f." in url]
+    about_it = [
+        method for method, url in calls if url.startswith(rig.store("A").url) and name_first(url).startswith("f.")
+    ]
     assert about_it == ["PUT", "MOVE", *for_writer, "GET", *["GET"] * (saved_by == "settling")]
     assert [event.op for event in rig.events("A", "put") + rig.events("A", "copy") + rig.events("A", "delete")] == [
         "put"

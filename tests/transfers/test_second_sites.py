@@ -11,7 +11,6 @@ from kestrel.catalogue.lifecycle.replicas import Observation, Verdict
 from kestrel.daemons import mover, reaper, verifier
 from kestrel.daemons.mover.writer import Writer
 from kestrel.decisions.uploads import saving
-from kestrel.model.files import Lock
 from kestrel.model.stores import Store
 from kestrel.storage.tokens import url_of
 from kestrel.storage.webdav.driver import WebDav
@@ -153,10 +152,24 @@ async def test_a_guard_copy_that_has_begun_and_does_not_end_is_passed_over(grid)
 
 
 @pytest.mark.parametrize("owed_a_copy", [False, True])
-async def test_an_upload_is_looked_after_at_once_unless_a_rules_copy_is_about_to_save_it(grid, owed_a_copy):
+async def test_a_guard_is_asked_for_with_the_check_unless_a_rules_copy_is_about_to_save_it(grid, owed_a_copy):
     rig = await grid()
-    file = await claimed(rig, LARGE)
+    await rig.create("set")
     if owed_a_copy:
-        file.locks = frozenset({Lock(1, rig.store("B").id, file.owner)})
-    assert saving.left_alone_for(file, rig.store("A").id, rig.db.grid) == owed_a_copy * saving.TO_BEGIN
+        await rig.add_rule("set", "B")
+    file, upload = await test_saving.sent(rig, LARGE, dataset="set")
+    await rig.evaluate()
+    await rig.checker.claimed(file, upload, None)
+    assert await rig.value("SELECT array_agg(rule < 0) FROM tasks WHERE job = 'copy'") == [not owed_a_copy]
+    soon = "SELECT bool_and(since < due AND due <= catalogue_clock() + $1) FROM tasks WHERE job = 'archive'"
+    assert await rig.value(soon, saving.TO_BEGIN)
+
+
+async def test_an_upload_whose_guard_waits_for_pending_work_is_looked_after_at_once(grid):
+    rig = await grid()
+    await rig.create("set")
+    await rig.add_rule("set", "B")
+    await rig.evaluate()
+    await claimed(rig, LARGE, dataset="set")
+    assert not await rig.value("SELECT count(*) FROM tasks WHERE job = 'copy'")
     assert await rig.value("SELECT bool_and(due <= catalogue_clock()) FROM tasks WHERE job = 'archive'")

@@ -15,6 +15,7 @@ from kestrel.standin.dialects import DIALECTS
 from kestrel.standin.faults import unanswered
 from kestrel.storage.webdav.driver import WebDav
 from tests.support import standins
+from tests.support.stored import name_first
 
 SICK = "SELECT sickness FROM stores WHERE name = $1"
 WELL = "SELECT sickness IS NULL FROM stores WHERE name = $1"
@@ -47,7 +48,7 @@ async def test_a_dead_destination_gets_only_probes_and_its_work_resumes(start, f
         assert (await rig.progress(rule)).stuck == 600
         rig.fault("B", "ok")
         await rig.until_state(rule)
-    assert len({event.path.rpartition(".")[0] for event in rig.events("B")}) == 600
+    assert len({name_first(event.path).rpartition(".")[0] for event in rig.events("B")}) == 600
     assert await rig.value(WELL, "B")
 
 

@@ -6,6 +6,7 @@ import pytest
 from kestrel.catalogue.copies import space
 from kestrel.daemons import evaluator, mover, reaper
 from kestrel.storage.webdav.driver import WebDav
+from tests.support.stored import name_first
 
 
 async def test_failure_19_copies_wait_for_room_and_bytes_in_flight_count(start):
@@ -100,4 +101,4 @@ async def test_a_cache_passes_over_replicas_whose_witness_is_away(start, monkeyp
     await rig.fill("wanted", "A", 3)
     async with rig.running():
         await rig.place("wanted", "A", "B")
-    assert {path.name.partition("-")[0] for path in rig.files_at("B")} == {"old", "wanted"}
+    assert {name_first(path).partition("-")[0] for path in rig.files_at("B")} == {"old", "wanted"}

@@ -7,6 +7,7 @@ import pytest
 from kestrel.model.errors import KestrelError
 from tests.support.api import Http
 from tests.support.cluster import wait_until
+from tests.support.stored import name_first
 from tests.transfers.test_links import Site
 
 TRIOS = "FILL", "BOX", "SHARED", "STAY", "PAUSE", "ACT", "AGAIN", "LOST", "SAVE", "LESS"
@@ -38,7 +39,7 @@ class Steered(Site):
         wait_until(lambda: self.client.get(f"/v1/stores/{store}/rebalance")["done"], 120, every=0.3)
 
     def datasets_at(self, store):
-        return [path.name.partition(".")[0] for path in sorted(self.store_files(store), key=lambda path: path.name)]
+        return [name_first(path).partition(".")[0] for path in sorted(self.store_files(store), key=name_first)]
 
     def choices(self):
         return self.sql("SELECT id, stores, moves FROM rules ORDER BY id"), self.sql("SELECT * FROM rebalanced")

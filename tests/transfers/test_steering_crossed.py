@@ -8,6 +8,7 @@ import pytest
 from kestrel.model.cells import home_of
 from kestrel.model.errors import KestrelError
 from tests.support.cluster import wait_until
+from tests.support.stored import rglob_at
 from tests.transfers.test_steering import Steered
 
 TRIOS = "PAIR", "RACE", "BOTH", "LATER", "STOP", "UNDO", "AWAY", "REST"
@@ -131,7 +132,7 @@ def test_a_paused_rule_holds_a_drain_up_and_stays_paused_through_an_undo(site):
     assert site.client.rule(rule).paused and not site.store_files("REST2")
     site.client.put(f"/v1/rules/{rule}", {"lifetime": "1s"})
     drained(site, "REST1")
-    assert not site.store_files("REST2") and len(list(site.store_root("HOME").rglob("rest.*"))) == 4
+    assert not site.store_files("REST2") and len(rglob_at(site.store_root("HOME"), "rest.*")) == 4
 
 
 def test_a_rebalance_leaves_a_drain_its_way_out(site):

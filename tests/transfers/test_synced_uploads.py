@@ -2,6 +2,7 @@
 
 import asyncio
 from contextlib import suppress
+from functools import partial
 
 import pytest
 
@@ -20,6 +21,8 @@ from kestrel.verification.sealing import Sealer
 from kestrel.verification.uploads import UploadChecker
 from tests.support.rig import eventually
 from tests.support.standins import speaking
+from tests.support.trust import Doubts
+from tests.support.watching import each_request
 from tests.transfers.test_saving import LARGE, SETTLING, SMALL, claimed, cut, holders, sent
 
 XROOTD = speaking("xrootd-5.9") | {"kind": "xrootd"}
@@ -158,13 +161,13 @@ async def test_a_syncer_that_wakes_after_another_has_listed_the_file_does_not_to
 
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="silent-syncer-holds-its-upload")
 async def test_a_syncer_that_falls_silent_with_the_file_open_holds_nothing_up(grid, monkeypatch):
-    rig, reached, ask = await grid(A=XROOTD), asyncio.Event(), Connection.ask
+    rig, reached, ask, silenced = await grid(A=XROOTD), asyncio.Event(), Connection.ask, {}
 
-    async def held_up(self, verb, *rest):
-        if verb == Verb.TRUNCATE and not reached.is_set():
+    def held_up(self, verb, *rest):
+        if verb not in (Verb.LOGIN, Verb.OPEN) and self is silenced.setdefault(0, self):
             reached.set()
-            await asyncio.Event().wait()
-        return await ask(self, verb, *rest)
+            return asyncio.get_running_loop().create_future()
+        return ask(self, verb, *rest)
 
     monkeypatch.setattr(Connection, "ask", held_up)
     monkeypatch.setattr(syncing, "_LOCKED_FOR", 0)
@@ -229,3 +232,17 @@ async def test_a_guard_copy_avoids_a_store_that_is_crowded(grid, crowded, chosen
     file = await claimed(rig)
     await rig.db.run(lambda tx: upload_steps.guard(tx, [file.id]))
     assert (await rig.file("f")).settling[0].attempt.guards == (rig.store(chosen).id,)
+
+
+async def test_nobody_asks_the_store_about_an_upload_that_another_has_in_hand(grid, monkeypatch):
+    rig = await grid(A=XROOTD)
+    file, upload = await sent(rig)
+    for event in attempts.Promised(), attempts.SyncBegun(upload.attempt.final, 7):
+        [file] = await rig.db.run(partial(upload_steps.advance, steps=[upload_steps.Step(file.id, upload, event)]))
+    asked = []
+    each_request(monkeypatch, lambda method, url, _: asked.append(method))
+    with pytest.raises(Later):
+        await rig.checker.claimed(file, file.still(upload), None)
+    with pytest.raises(Later):
+        await rig.checker.unclaimed(Doubts(rig).task("upload", "A", file), file.id)
+    assert not asked

@@ -11,6 +11,7 @@ from kestrel.model.names import replica_path
 from kestrel.standin.spec import TapeSpec
 from tests.support.rig import did
 from tests.support.standins import speaking
+from tests.support.stored import name_first
 
 SKIP_IDS = "SELECT nextval(pg_get_serial_sequence('dids', 'id')) FROM generate_series(1, 5000)"
 
@@ -24,7 +25,7 @@ def folders(rig, store):
     """The names of the files in each folder, without their suffixes."""
     found = {}
     for path in rig.files_at(store):
-        found.setdefault(path.parent.name.partition(".")[0], set()).add(path.name.partition(".")[0])
+        found.setdefault(path.parent.name.partition(".")[0], set()).add(name_first(path).partition(".")[0])
     return found
 
 

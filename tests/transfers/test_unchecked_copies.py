@@ -20,6 +20,7 @@ from kestrel.storage.errors import Failure, StorageError
 from kestrel.storage.webdav.driver import WebDav
 
 SICK = "SELECT sickness FROM stores WHERE name = $1"
+COUNTED = "SELECT ARRAY[sum(files), sum(failed)] FROM traffic_days WHERE source = 'A'"
 AT_B = "SELECT array_agg(r.state::text) FROM replicas r JOIN stores s ON s.id = r.store WHERE s.name = 'B'"
 
 
@@ -49,6 +50,7 @@ async def test_a_copy_whose_check_timed_out_is_checked_again(start, monkeypatch,
     async with rig.running(evaluator, mover):
         await rig.place("f", "B")
     assert len(rig.events("B")) == copies
+    assert await rig.value(COUNTED) == [1, copies - 1]
 
 
 @pytest.mark.parametrize("late", ["check", "record"])
@@ -93,6 +95,33 @@ async def test_the_copies_of_a_killed_mover_count_once(start, monkeypatch, answe
     for table, source in ("traffic_days", "A"), ("link_totals", rig.store("A").id):
         carried = f"SELECT ARRAY[sum(files), sum(bytes)] FROM {table} WHERE source = $1"
         assert await rig.value(carried, source) == [3, 300]
+
+
+@pytest.mark.parametrize("record_", ["is answered", "commits unanswered", "is lost"])
+async def test_the_failed_attempt_of_a_killed_mover_counts_once(start, monkeypatch, record_):
+    rig, record = await start(), Writer.record
+    await rig.upload("f", "A")
+
+    async def spoil(path):
+        rig.files_at("B")[0].unlink()
+        rig.sites["B"].plant(path, b"psychic")
+
+    async def first(*arguments):
+        monkeypatch.setattr(Writer, "record", record)
+        if record_ == "commits unanswered":
+            await record(*arguments)
+        raise ServiceUnavailable("The catalogue went away while saving.")
+
+    before_first_check(monkeypatch, spoil)
+    if record_ != "is answered":
+        monkeypatch.setattr(Writer, "record", first)
+    with monkeypatch.context() as killed:  # It gets no further than recording the attempts' ends.
+        killed.setattr(Outcomes, "publish", AsyncMock(return_value=None))
+        async with rig.running(evaluator, mover):
+            await rig.place("f", "B")
+    await Outcomes(rig.context).publish()
+    assert await rig.value(COUNTED) == [1, 1]
+    assert "is wrong" in await rig.value("SELECT max(error) FROM link_totals")
 
 
 @pytest.mark.parametrize("rule_ends", [False, True])

@@ -4,6 +4,7 @@ import os
 from collections import Counter
 
 from tests.support.cluster import wait_until
+from tests.support.stored import name_first
 
 CLUSTER = {
     "grid": """
@@ -35,7 +36,7 @@ def grow_side_by_side(cluster, folder, tag, datasets=10, files=10):
 
 
 def dataset_in(path):
-    return str(path).rpartition("/")[2].partition(".")[0].partition("-")[2]
+    return name_first(path).partition(".")[0].partition("-")[2]
 
 
 def meet(cluster, *rules):
@@ -65,7 +66,7 @@ def test_a_cache_evicts_one_dataset_after_another(cluster, tmp_path):
     wait_until(lambda: len(cluster.sql("SELECT FROM replica_notes WHERE cached_at > 'epoch'")) == 100)
     for dataset in grow_side_by_side(cluster, tmp_path, "new", 3, 8):
         meet(cluster, cluster.client.add_rule(dataset, where="CACHE"))
-    left = Counter(dataset_in(path) for path in cluster.store_files("CACHE") if path.name.startswith("old"))
+    left = Counter(dataset_in(path) for path in cluster.store_files("CACHE") if name_first(path).startswith("old"))
     assert sum(files < 10 for files in left.values()) <= cluster.cells and left.total() >= 100 - 24 * cluster.cells
 
 
@@ -79,7 +80,7 @@ def test_erased_datasets_folders_go_but_for_one_with_a_strangers_file(cluster, t
     (stranger := next(root.glob("shared.*")) / "notes.txt").write_text("the site's own")
     for name in "gone", "shared":
         cluster.cli("erase", f"demo:{name}", "--yes")
-    wait_until(lambda: not [*root.glob("gone.*"), *root.glob("shared.*/shared*")])
+    wait_until(lambda: not [*root.glob("gone.*"), *root.glob("shared.*/*.shared*")])
     wait_until(lambda: not cluster.sql("SELECT FROM thinned_folders"))
     assert stranger.exists() and len(list(root.glob("kept.*/*"))) == 4
     cluster.check()

@@ -72,3 +72,20 @@ def test_histories_disagree_if_a_timelines_number_is_given_again():
     assert backups.disagree(FIRST, [SECOND])
     assert backups.disagree(((1, 0), (2, 99)), [SECOND])
     assert backups.disagree(((1, 0), (2, 99), (3, 200)), [SECOND])
+
+
+def test_a_parent_stays_for_as_long_as_one_of_its_increments():
+    bases = [base(1), base(2)._replace(parent="1"), base(3)._replace(parent="1"), base(4), base(5)._replace(parent="4")]
+    usable = [backups.Span(one, None) for one in bases]
+    assert backups.expired(bases, usable, day(3)) == [bases[1]]
+    assert backups.expired(bases, usable, day(5)) == bases[:3]
+
+
+def test_a_base_is_full_unless_an_increment_saves_much_and_its_parent_is_young():
+    def parent(sizes, now=3):
+        return backups.next_parent(sizes, ((1, 0),), day(now), day(9) - day(1))
+
+    full, increment, large = base(1), base(2)._replace(parent="1"), 2 * backups.SMALLEST_PARENT
+    assert parent({full: large, increment: large // 2}) == full
+    assert not parent({full: large, increment: large // 2 + 1}) and not parent({full: large}, now=5)
+    assert not parent({full: large // 4}) and not parent({base(1, timeline=2): large}) and not parent({})

@@ -4,7 +4,7 @@ from kestrel.decisions.scheduling.admission import Admission
 from kestrel.decisions.scheduling.scheduler import TICK
 from tests.support.simulated_links import World
 
-SOURCES, DESTINATIONS = tuple(range(1, 31)), range(31, 531)
+SOURCES, DESTINATIONS = tuple(range(1, 31)), range(31, 781)
 
 
 def test_a_tick_looks_at_few_of_them_and_every_copy_starts(monkeypatch):
@@ -20,7 +20,7 @@ def test_a_tick_looks_at_few_of_them_and_every_copy_starts(monkeypatch):
         Admission, "_may_admit", lambda self, lane, now: looked_at.add(lane) or may_admit(self, lane, now)
     )
     world.run_for(TICK)
-    assert 0 < len(looked_at) < len(SOURCES) * len(DESTINATIONS) / 10
+    assert 0 < len(looked_at) < 1500
 
     world.run_until(lambda: not world.tasks, most=10)
     assert sorted(copy.lane.store for _, copy, _ in world.started) == list(DESTINATIONS)

@@ -98,7 +98,10 @@ def of_standby(world, node, flaw):
     if node != world.named and "step back" in world.left:  # A named node's disk is first compared with the primary's.
         run = world.runs[node] if flaw == "nodes are named" else node + 30
         for end in range(1, len(world.logs[node])):
-            yield world.spend("step back").at(node, logs=world.logs[node][:end], runs=run)
+            after = world.spend("step back").at(node, logs=world.logs[node][:end], runs=run)
+            if world.moving and world.moving[0] == node and flaw != "a start goes unseen":  # It must confirm anew.
+                after = after._replace(moving=(node, world.logs[world.leader]))
+            yield after
 
 
 def of_reader(world, flaw):
@@ -143,12 +146,20 @@ def explore(flaw, events):
 RENAMED_TWICE = "write", "move", "move", "mark"
 PROMOTED = "write", "move", "promote", "mark"
 STEPPED_BACK = "write", "move", "step back"
+ALL = *RENAMED_TWICE, "promote", "step back"
 
 
 @pytest.mark.parametrize("events", [RENAMED_TWICE, PROMOTED, STEPPED_BACK])
 def test_no_answer_is_stale_and_nothing_that_was_shown_is_lost(events):
     breach, answers = explore(None, events)
     assert not breach and answers > 10
+
+
+@pytest.mark.slow
+@pytest.mark.timeout(900)  # It takes 80 s of a core.
+def test_nor_with_all_events_together():
+    breach, answers = explore(None, ALL)
+    assert not breach and answers > 1000
 
 
 @pytest.mark.parametrize(
@@ -158,11 +169,8 @@ def test_no_answer_is_stale_and_nothing_that_was_shown_is_lost(events):
         ("the mark stays", RENAMED_TWICE),
         ("nodes are named", STEPPED_BACK),
         ("no second look", PROMOTED),
+        ("a start goes unseen", (*STEPPED_BACK, "promote")),
     ],
 )
 def test_each_step_is_needed(flaw, events):
     assert explore(flaw, events)[0]
-
-
-if __name__ == "__main__":  # All together, which takes minutes.
-    print(explore(None, (*RENAMED_TWICE, "promote", "step back")))

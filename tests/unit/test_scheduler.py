@@ -4,7 +4,9 @@ import math
 
 import pytest
 
+from kestrel.decisions.traffic import balancing
 from kestrel.model.tasks import Urgency
+from kestrel.model.transfers import Lease
 from tests.support.simulated_links import MOMENT, World
 
 SLOW_CATALOGUE = 0.2
@@ -128,3 +130,36 @@ def test_a_recall_at_one_tape_store_lets_no_copy_start_from_another(now_from, co
     backlog.make_ready(task, *files)
     world.run_for(2)
     assert [source for _, _, source in world.started] == [now_from] * copied
+
+
+class InWaves(World):
+    """As on a busy mover, where checks are answered in rounds."""
+
+    shortest = 0.0
+
+    def _start(self, copy):
+        self._latency = self.shortest + (-self.now - self.shortest) % 0.15
+        super()._start(copy)
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_one_link_keeps_up_with_a_busy_dataset_whose_copies_go_in_waves(seed):
+    world = InWaves({id_: {"max_inbound": 1000, "max_outbound": 1000} for id_ in (1, 2)}, seed, batch_every=0.45)
+    wanted = set()
+    for _ in range(20):
+        world.shortest = world.chance.uniform(0.2, 0.4)
+        wanted |= world.queue(world.files([100] * 360), (1,), 2)
+        world.run_for(0.6)
+    assert world.run_until(lambda: wanted <= world.present) < 2
+
+
+def test_a_store_whose_mover_is_full_gets_a_helper_in_its_first_round():
+    """All six movers make about as many copies, since this one can make no more."""
+    world = World({1: {}, 2: {}})
+    world.queue(world.files([100] * 3000), (2,), 1)
+    world.queue(world.files([100] * 9000), (1,), 2, urgency=Urgency.BULK)
+    waiting = world.scheduler.waiting()
+    assert waiting == {1: 3000}
+    leases = [Lease(1, 1, balancing.load_of(100, 900, waiting[1])), *(Lease(n, n, 1000) for n in range(2, 7))]
+    assert balancing.helpers_for(leases[0], leases, range(1, 7), 1000) == (2,)
+    assert balancing.load_of(2, 2, 1_000_000) == 2  # Its links are slow, and more movers would not help.

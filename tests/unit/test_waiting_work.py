@@ -103,6 +103,25 @@ def test_all_the_tasks_of_a_flow_that_has_lost_its_source_are_reviewed_before_it
     assert sorted(reviewed_in(20)) == sorted(world.tasks)
 
 
+def test_an_outage_of_the_catalogue_does_not_count_as_the_time_that_a_sweep_took():
+    world = World({SOURCE: {"can_read": False}, WELL: {}})
+    world.queue(world.files([1000]), (SOURCE,), WELL)
+    backlog = world.scheduler.backlog
+
+    def next_review():
+        began = world.now
+        while not ((review := reviews.take_due(backlog, world.now)) and review.waiting):
+            world.run_for(1)
+        return review, world.now - began
+
+    review, _ = next_review()
+    world.run_for(30)
+    reviews.call_off(backlog, review)
+    review, _ = next_review()
+    reviews.conclude(backlog, review, {t.id: t.files for _, t in review.waiting}, world.now)
+    assert next_review()[1] <= reviews.LONGEST_GAP
+
+
 def test_copies_in_a_queue_give_back_a_loan_that_is_called_in_for_another_mover():
     world = Queueing({SOURCE: {"max_outbound": 3}, WELL + 1: {}})
     world.scheduler.links.share_among(2)

@@ -14,6 +14,7 @@ MAY_READ_IT = {
     "db/transaction.py": "Tx.wall",
     "grid/hearing.sql": "a cell's outage shows in how far its clock has fallen behind it",
     "grid/signing_keys.py": "stores judge tokens by it",
+    "lifecycle/recall_lines.sql": "the rules of all cells wait in one line",
     "migrations/1360_revocations.sql": "issuers date their sign-ins by it",
     "migrations/1362_last_changes.sql": "catalogues that have parted share no other clock",
     "migrations/2600_lifted_revocations.sql": "issuers date their sign-ins by it",

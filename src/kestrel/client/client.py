@@ -26,6 +26,7 @@ from kestrel.client.records import (
 )
 from kestrel.client.session import session_beside
 from kestrel.client.transport import Transport, error_named, route
+from kestrel.model.carousels import Carousel, Dataset
 from kestrel.model.errors import (
     DataIdentifierAlreadyExists,
     DataIdentifierNotFound,
@@ -276,6 +277,49 @@ class Client(Transport):
             if done or (timeout is not None and waited >= timeout):
                 return progress
             time.sleep(min(0.05 + waited / 20, 2))
+
+    def start_carousel(self, did: Name, *, at: str, disk: int, **options: object) -> Carousel:
+        """Passes its datasets through `disk` bytes at a store. The options are those of POST /v1/carousels."""
+        request = {"did": str(did), "store": at, "disk": disk, "id": uuid4().hex} | options
+        given = {key: value for key, value in request.items() if value is not None}
+        return msgspec.convert(self.post("/v1/carousels", given), Carousel)
+
+    def carousel(self, carousel_id: str) -> Carousel:
+        return msgspec.convert(self.get(route("v1", "carousels", carousel_id)), Carousel)
+
+    def carousels(self, account: str | None = None) -> list[Carousel]:
+        return msgspec.convert(self.get("/v1/carousels", account=account), list[Carousel])
+
+    def carousel_datasets(self, carousel_id: str, state: str | None = None) -> list[Dataset]:
+        found = self.get(route("v1", "carousels", carousel_id, "datasets"), state=state and str(state))
+        return msgspec.convert(found, list[Dataset])
+
+    def ready_datasets(self, carousel_id: str, *, timeout: float | None = None) -> Iterator[str]:
+        """Yields each dataset of a carousel once, when it is whole, until no more will come. Free each after its use.
+
+        Raises TimeoutError if none comes for `timeout` seconds.
+        """
+        seen, since = set[str](), time.monotonic()
+        while True:
+            now = self.carousel(carousel_id)  # First, so that the list has all that it counts as ready.
+            for one in self.carousel_datasets(carousel_id, "ready") if now.ready else ():
+                if one.did not in seen:
+                    seen.add(one.did)
+                    yield one.did
+                    since = time.monotonic()
+            if not (now.waiting or now.recalling):
+                return
+            if timeout is not None and time.monotonic() - since >= timeout:
+                raise TimeoutError(f"No dataset has become ready in {timeout:g} s. The carousel carries on.")
+            time.sleep(min(0.2 + (time.monotonic() - since) / 20, 10))
+
+    def free_datasets(self, carousel_id: str, datasets: Name | Iterable[Name], *, skip: bool = False) -> None:
+        """With `skip`, those that are not ready yet are left out of the carousel."""
+        names = [datasets] if isinstance(datasets, str | Did) else datasets
+        self.post(route("v1", "carousels", carousel_id, "free"), {"datasets": list(map(str, names)), "skip": skip})
+
+    def stop_carousel(self, carousel_id: str) -> None:
+        self.delete(route("v1", "carousels", carousel_id))
 
 
 def _did(name: Name) -> Did:

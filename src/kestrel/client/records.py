@@ -37,10 +37,11 @@ class Placement(Struct):
     understood: list[str] = []  # What a sentence was taken to mean.
     at_most: bool = False  # The figures may count a file once for each of its datasets.
     notes: list[str] = []  # On terms of its expressions that no store matches.
+    waits: bool = False  # For approval. A note says whose.
 
 
 class RuleProgress(Struct):
-    state: str  # OK, REPLICATING or STUCK.
+    state: str  # OK, REPLICATING, STUCK or WAITING_APPROVAL.
     ok: int  # Copies of files.
     replicating: int
     stuck: int

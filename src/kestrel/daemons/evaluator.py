@@ -9,8 +9,10 @@ from typing import cast
 from kestrel.catalogue.copies.skipping import Skipper
 from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.db.transaction import Tx
+from kestrel.catalogue.lifecycle import carousel_turns
 from kestrel.catalogue.policy import (
     buffers,
+    carousels,
     crowding,
     drift,
     evaluation,
@@ -44,6 +46,7 @@ REPLACED_AT_ONCE = 4
 MOST_SMALL_LANES = 4
 FIRST_REST, LONGEST_REST = 5.0, 600.0  # Seconds between tries to move one rule off a full store.
 RECOUNT_REST = 10  # Times as long as it took to count what waits in buffers.
+LONGEST_CAROUSEL_REST = 30.0  # Seconds. It rests for as long as a turn of all carousels has taken.
 BULK_GIVES_WAY = 1.0  # Seconds between its transactions while small work is in arrears.
 
 
@@ -171,13 +174,20 @@ async def main(context: Context) -> None:
         await buffers.recount(db)
         await asyncio.sleep(RECOUNT_REST * (time.monotonic() - began))
 
+    async def turn_carousels() -> bool:
+        began = time.monotonic()
+        if not (more := await carousel_turns.turn_all(db)):
+            await asyncio.sleep(min(LONGEST_CAROUSEL_REST, time.monotonic() - began))
+        return more
+
     await together(
-        retry_set_aside(context, bulk_work, REPLACING, FOLLOWING, ANNOUNCE, *MATCHING),
+        retry_set_aside(context, bulk_work, REPLACING, FOLLOWING, ANNOUNCE, carousel_turns.STEP, *MATCHING),
         poll(small, every=1, woken_by=listen(pending.QUEUE), patience=LOCKING),
         poll(bulk, every=1, woken_by=listen(pending.QUEUE)),
         poll(partial(steps.attempt, db, ANNOUNCE), every=1, woken_by=listen(progress.QUEUE), patience=ANNOUNCING),
         poll(retry_shortfalls, every=2),
         poll(partial(return_to_disks, db), every=5),
+        poll(turn_carousels, every=0.5, woken_by=listen(carousels.QUEUE)),
         poll(count_buffered, every=2),
         poll(FullStores(db).leave, every=2),
         poll(partial(follow_stores, db), every=0.5, slackens=True),

@@ -20,9 +20,9 @@ from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.erasure import erasing, scratch
 from kestrel.catalogue.filling import fills, indexes
 from kestrel.catalogue.grid import hearing
-from kestrel.catalogue.lifecycle import write_offs
-from kestrel.catalogue.names import metadata_blocks, reads
-from kestrel.catalogue.policy import former_locks, keepers, revision, rules, subscriptions
+from kestrel.catalogue.lifecycle import recall_lines, temporary, write_offs
+from kestrel.catalogue.names import metadata_blocks, reads, sizes
+from kestrel.catalogue.policy import carousels, former_locks, keepers, revision, rule_ids, rules, subscriptions
 from kestrel.catalogue.queues import steps
 from kestrel.catalogue.queues.aside import WHOLE, Kind, Share
 from kestrel.catalogue.queues.steps import Step
@@ -34,7 +34,7 @@ from kestrel.runner.process import together
 from kestrel.runner.retrying import retry_set_aside
 from kestrel.runner.webhooks import Sender
 
-DATASETS_A_SECOND, LONGEST_GATHERING = 20, 120.0
+DATASETS_A_SECOND, LONGEST_GATHERING = 20, 60.0
 
 
 def unless_paused(name: str, kind: Kind, work: Callable[[Tx, Share], Awaitable[bool]]) -> Step:
@@ -67,6 +67,12 @@ async def trim_events(db: Database) -> bool:
 async def trim_findings(db: Database) -> bool:
     await db.refresh_grid()
     return await history.forget_findings(db, db.grid[HISTORY_KEEP])
+
+
+async def forget_recalls(tx: Tx) -> None:
+    await recall_lines.forget(tx)
+    await temporary.forget_old(tx)
+    await carousels.forget_ended(tx)
 
 
 async def fold_reads(db: Database) -> None:
@@ -120,10 +126,14 @@ async def main(context: Context) -> None:
         poll(partial(following.end_if_unused, context.db), every=10),
         poll(partial(trim_events, context.db), every=1),
         poll(partial(fold_reads, context.db), every=2),
+        poll(partial(reads.exchange, context.db), every=5),
         *(poll(partial(counting.count_if_due, context.db, kind), every=5) for kind in get_args(Holder)),
         poll(partial(context.db.run, counting.trim, long=True), every=6 * 3600),
         poll(partial(fills.advance_gently, context.db), every=10),
         poll(partial(context.db.run, metadata_blocks.pack_due), every=15),
         poll(partial(context.db.run, tries.forget), every=600),
+        poll(partial(context.db.run, rule_ids.forget), every=600),
+        poll(partial(context.db.run, sizes.fold), every=15),
+        poll(partial(context.db.run, forget_recalls, long=True), every=3600),
         poll(partial(trim_findings, context.db), every=3600),
     )

@@ -2,16 +2,17 @@
 
 import asyncio
 import logging
-from collections.abc import Awaitable
+from collections.abc import Awaitable, Sequence
 from functools import partial
 
 import asyncpg
 
 from kestrel.catalogue.cells import bulletins, following, lending, tallies
-from kestrel.catalogue.copies import packer
+from kestrel.catalogue.copies import content_cells, packer
 from kestrel.catalogue.db import verdicts
 from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.db.verdicts import Branch, Verdict
+from kestrel.catalogue.lifecycle import early_paths
 from kestrel.catalogue.names import loads
 from kestrel.catalogue.parts.following import send_owed
 from kestrel.catalogue.views import feed
@@ -27,23 +28,31 @@ FOLLOW_EVERY = 0.25  # No crossing can include a cell that is behind.
 
 
 async def main(context: Context) -> None:
+    head: list[str] = []  # Of the feed, once it has been read.
     await together(
+        context.repeat(partial(read_head, context.db, head), every=5 * EVERY),
         context.repeat(partial(settle_crossings, context.db, set()), every=EVERY),
         context.repeat(partial(following.keep_up, context.db), every=FOLLOW_EVERY),
         context.repeat(partial(tallies.exchange, context.db), every=EVERY),
         context.repeat(lending.Lender(context.db).renew_lapsed, every=EVERY),
         context.repeat(loads.Meter(context.db).report, every=loads.EVERY),
-        context.repeat(partial(post_bulletin, context), every=EVERY, woken_by=context.pulsed, patience=PROMPT),
+        context.repeat(partial(post_bulletin, context, head), every=EVERY, woken_by=context.pulsed, patience=PROMPT),
         context.repeat(partial(find_adoptions, context.db), every=EVERY),
+        context.repeat(content_cells.Entering(context.db).step, every=EVERY),
         context.repeat(partial(send_owed, context.db), every=5 * EVERY),
+        context.repeat(partial(early_paths.exchange_sums, context.db), every=5 * EVERY),
         context.repeat(partial(following.trim, context.db), every=3600),
         context.repeat(packer.Packer(context.db, packer.pack_claims).pack_if_due, every=EVERY),
     )
 
 
-async def post_bulletin(context: Context) -> None:
+async def read_head(db: Database, head: list[str]) -> None:
+    head[:] = [str(await db.read(feed.head))]
+
+
+async def post_bulletin(context: Context, head: Sequence[str] = ()) -> None:
     if context.db.grid.cell and context.pulse:
-        context.visitors = await bulletins.post(context.db, context.pulse)
+        context.visitors = await bulletins.post(context.db, context.pulse, *head)
 
 
 async def settle_crossings(db: Database, seen: set[Branch | Verdict]) -> None:

@@ -25,7 +25,7 @@ from kestrel.storage.errors import Failure, StorageError
 from kestrel.storage.tape import Locality
 from kestrel.verification import doors, early_bytes, plain_redirects, unseen_cuts
 from kestrel.verification.abilities import Trials
-from kestrel.verification.checks import MISSING, fault_in, fault_of, size_of, vouched, worth_reading
+from kestrel.verification.checks import MISSING, facts_of, fault_in, fault_of, size_of, vouched, worth_reading
 from kestrel.verification.looks import Looks
 from kestrel.verification.markers import Renewal, RollCall, mark_new_stores
 from kestrel.verification.nesting import Search
@@ -237,6 +237,8 @@ class Verifier:
         if not store.readable(file.seen_at):
             raise Later(f"{store.name} is not open for reading.", delay=30)
         for replica in file.at(store.id, ReplicaState.AVAILABLE):
+            if task.job == Job.RECHECK and await self._is_served_rightly(file, replica):
+                continue
             if not (store.sums_afresh and await self._has_its_size(file, replica)):
                 facts = await self._looks.facts(file, replica)
             elif task.job == Job.PROBE:
@@ -255,6 +257,14 @@ class Verifier:
                 fault = await self._looks.serving(file, replica)
             if fault or read:
                 await self._note(file, replica, Verdict.FAULTY if fault else Verdict.READ, fault)
+
+    async def _is_served_rightly(self, file: File, replica: Replica) -> bool:
+        """One request, where a checksum alone does not show that the disk is there. `looks` judges any failure."""
+        store = self._context.db.grid.stores[replica.store]
+        if not (store.tape or store.sums_afresh or trust_in(store).asks_its_disks):
+            with suppress(StorageError):
+                return not fault_in(file, await facts_of(self._context, file, replica, from_disk=True))
+        return False
 
     async def _has_its_size(self, file: File, replica: Replica) -> bool:
         async with self._context.driver.mounted(self._context.db.grid.stores[replica.store]):

@@ -17,7 +17,7 @@ from kestrel.launcher.database.group import Group
 from kestrel.launcher.directory import Directory
 from kestrel.launcher.errors import LaunchError
 from kestrel.launcher.planning.plan import Plan
-from kestrel.launcher.processes import programs, renewal, roster, vitals
+from kestrel.launcher.processes import locked_out, programs, renewal, roster, vitals
 from kestrel.launcher.processes.ports import require_free
 from kestrel.launcher.processes.readiness import wait_until_serving
 from kestrel.launcher.processes.roster import Roster, Running
@@ -50,6 +50,8 @@ class Machine:
         for number in (signal.SIGTERM, signal.SIGINT, signal.SIGHUP):
             asyncio.get_running_loop().add_signal_handler(number, stop.set)
         try:
+            if adopt:
+                await locked_out.end(self._plan, self._directory)
             async with (
                 Supervisor(self._directory, Roster.load(self._directory) if adopt else None) as supervisor,
                 aclosing(OtherCells(self._directory, self._plan, supervisor)) as others,

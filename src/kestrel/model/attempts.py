@@ -54,6 +54,7 @@ class Attempt(Struct, frozen=True, omit_defaults=True, gc=False):
     resting_until: datetime | None = None  # After a try that failed.
     syncer: int = 0  # Tells the process whose turn it is to sync and check the final path. 0 if none ever asked.
     syncing_until: datetime | None = None
+    lends: bool = False  # While it is sealed by a copy, its client's path is a source of the copies that may save it.
     guards: tuple[int, ...] = ()  # The stores that are to get a guard copy.
     copied: bool = False  # A mover made it, at the site of its unsaved source.
     stated: bool = False  # It is pending only for a registration, whose figures may be what is wrong.

@@ -54,6 +54,10 @@ class KeyNotFound(NotFound):
     pass
 
 
+class LifetimeExceptionNotFound(NotFound):
+    pass
+
+
 class ReplicaNotFound(NotFound):
     pass
 

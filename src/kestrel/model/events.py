@@ -9,6 +9,8 @@ from kestrel.model.spelling import suggestion
 
 _BY_NOUN = {
     "account": "added changed retired",
+    "carousel": "started ready ended",
+    "campaign": "notice undone",
     "catalogue": "restored",
     "cell": "added opened closed",
     "container": "created opened closed erased",
@@ -18,6 +20,7 @@ _BY_NOUN = {
     "deletion": "paused resumed",
     "dump": "judged refused",
     "erasure": "asked due postponed lapsed undone",
+    "exception": "asked approved rejected",
     "file": "lost recovered erased written_off reinstated abandoned billed",
     "key": "added",
     "member": "added removed",
@@ -26,7 +29,8 @@ _BY_NOUN = {
     "quota": "set removed",
     "replica": "written uploaded registered copied archived rewritten suspected bad recovered hidden evicted released "
     "deleted forgotten",
-    "rule": "added progress ok complete stuck changed replaced expired removed erased abandoned refused",
+    "rule": "added progress ok complete stuck changed replaced expired removed erased abandoned refused "
+    "asked approved denied withdrawn",
     "scope": "assigned granted revoked",
     "setting": "changed",
     "link": "broken reset",

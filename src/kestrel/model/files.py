@@ -41,7 +41,7 @@ GAVE_WAY = datetime(1969, 1, 1, tzinfo=UTC)  # Likewise at any store that was it
 
 
 class Replica(Struct, frozen=True, array_like=True, gc=False):
-    incarnation: int  # Random. With the file's name and id it makes the path.
+    incarnation: int  # Random. With the file's name and id it makes the path, and its sign chooses the form.
     store: int
     state: ReplicaState
     verified_at: datetime | None = None  # When it became available, or was read in a tape's buffer after settling.
@@ -136,9 +136,17 @@ class File(Struct, array_like=True, gc=False):
         return [replica for replica in self.replicas if replica.attempt and replica.attempt.stage is Stage.SETTLING]
 
     @property
+    def unsaved(self) -> list[Replica]:
+        """What has shown the right bytes, and may be saved by a copy: it settles, or is being sealed by a copy."""
+        return [one for one in self.replicas if one.attempt and (one.attempt.lends or one.stage is Stage.SETTLING)]
+
+    @property
     def sources(self) -> tuple[int, ...]:
         """The stores from which it may be copied, in order."""
-        return self.holders or tuple(sorted([replica.store for replica in self.settling]))
+        return self.holders or tuple(sorted({replica.store for replica in self.unsaved}))
+
+    def source_at(self, store: int) -> Replica | None:
+        return next(iter(self.verified(store) or [one for one in self.unsaved if one.store == store]), None)
 
     @property
     def lost(self) -> bool:
@@ -158,7 +166,8 @@ class File(Struct, array_like=True, gc=False):
 
     def beside(self, replica: Replica, incarnation: int) -> Replica:
         """Its like at another path of the same folder."""
-        path = replica.path and replica.path[:-16] + incarnation.to_bytes(8).hex()
+        last = replica_path(self.scope, self.name, self.id, incarnation).rpartition("/")[2]
+        path = replica.path and f"{replica.path.rpartition('/')[0]}/{last}"
         return structs.replace(replica, incarnation=incarnation, path=path)
 
     def sealed(self, upload: Replica) -> Replica:

@@ -25,6 +25,7 @@ BUILT_IN = (
     "md5",
     "guid",
     "created_at",
+    "expired_at",
     "is_open",
     "monotonic",
 )
@@ -37,7 +38,7 @@ FALSE_UNLESS_SET = frozenset(("hidden", "transient"))  # Of those, the flags tha
 # And those that Rucio fills in and searches by. That a few DIDs here have one as a free key says nothing of the rest.
 WORKED_OUT_BY_RUCIO = frozenset(("access_cnt", "accessed_at", "closed_at", "deleted_at", "is_new", "purge_replicas"))
 NEVER_INHERITED = KEPT_BY_RUCIO | {"events", "purge_replicas"}  # Each says something of one DID alone.
-_RESERVED = (*BUILT_IN, *_SYNONYMS, "scope", "expired_at")
+_RESERVED = (*BUILT_IN, *_SYNONYMS, "scope")
 
 
 class Condition(NamedTuple):

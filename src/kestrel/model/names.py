@@ -11,8 +11,11 @@ _STORE_WORD = re.compile(r"[A-Za-z0-9][A-Za-z0-9._-]{0,254}")
 _NAME = re.compile(rf"[A-Za-z0-9/][A-Za-z0-9_./#-]{{0,{LONGEST_NAME - 1}}}")
 _ADLER32 = re.compile(r"[0-9a-fA-F]{1,8}")
 _PRIME_OF_20_BITS = 1_048_573
-SIGNED = (1 << 20) - 1  # The last 20 bits of a path that is given to a client. No seal has that value.
-INCARNATION_SUFFIX = re.compile(r"\.([0-9a-f]{1,15})-([0-7][0-9a-f]{15})$")
+SIGNED = (1 << 20) - 1  # The last 20 bits of an incarnation that is given to a client. No seal has that value.
+_NAME_FIRST = re.compile(r"\.([0-9a-f]{1,15})-([0-7][0-9a-f]{15})$")
+_NAME_LAST = re.compile(r"([0-9a-f]{1,15})-([89a-f][0-9a-f]{15})-([1-9][0-9]{0,2})\.")
+# XRootD's servers and clients act on these endings, and some file systems drop a last dot.
+_AWKWARD_END = re.compile(r"\.(anew|fail|lock|mkeep|mlock|mmap|pfn|pin|cinfo|meta4|metalink|)$")
 _NAMED_FOLDER = re.compile(r".+\.[0-9a-f]+|_[0-9]{2}.*_.+")  # By `dataset_folder` or `folder_for`.
 
 
@@ -76,18 +79,57 @@ def sealed(incarnation: int, size: int, adler32: int) -> int:
 def replica_path(scope: str, name: str, file_id: int, incarnation: int) -> str:
     """The path of one attempt to write a file, relative to the store's root.
 
-    Slashes in the name are flattened, so that no name leads out of the root. The suffix alone identifies the replica.
+    Slashes in the name are flattened, so that no name leads out of the root. Its tag alone identifies the replica.
+    With a negative incarnation the name comes last, after its length, which tells the path from a site's `PATH.old`.
     """
-    return path_stem(scope, name, file_id) + incarnation.to_bytes(8).hex()
+    if incarnation >= 0:
+        return f"{scope}/{file_id >> 12:x}/{name[:200].replace('/', '~')}.{file_id:x}-{incarnation:016x}"
+    end = _end_for(name)
+    return f"{scope}/{file_id >> 12:x}/{file_id:x}-{incarnation + (1 << 64):x}-{len(end)}.{end}"
 
 
-def path_stem(scope: str, name: str, file_id: int) -> str:
-    """What all paths of one file share. The incarnation follows, as 16 hexadecimal digits."""
-    return f"{scope}/{hex(file_id >> 12)[2:]}/{name[:200].replace('/', '~')}.{hex(file_id)[2:]}-"
+def _end_for(name: str) -> str:
+    return (name if len(name) <= 208 else name[:200] + name[-8:]).replace("/", "~")
+
+
+def incarnation_for(name: str, random: int) -> int:
+    """Gives 63 random bits the sign that puts the name last, unless a path that ended with it could be mistaken."""
+    end = f".{_end_for(name)}"
+    return random if _NAME_FIRST.search(end) or _AWKWARD_END.search(end) else random - (1 << 63)
+
+
+def spelt(incarnation: int) -> str:
+    """As in a path."""
+    return incarnation.to_bytes(8, signed=True).hex()
+
+
+def unspelt(digits: str) -> int:
+    return int.from_bytes(bytes.fromhex(digits), signed=True)
+
+
+class OwnName(NamedTuple):
+    """The last part of a path that `replica_path` made."""
+
+    file: int
+    incarnation: int
+    tag: str  # All of it but the name.
+    name: str  # Flattened, and at most its first 200 characters.
+
+
+def own_name(path: str) -> OwnName | None:
+    """The one place in Python that parses a path. In SQL it is `tag_in_path`."""
+    last = path.rpartition("/")[2]
+    if (found := _NAME_FIRST.search(last)) is not None:
+        name = last[: found.start()]
+    elif (found := _NAME_LAST.match(last)) and int(found[3]) == len(last) - found.end():
+        name = last[found.end() :][:200]
+    else:
+        return None
+    return OwnName(int(found[1], 16), unspelt(found[2]), found[0], name)
 
 
 def dataset_folder(name: str, dataset_id: int) -> str:
-    """Its id tells it from a namesake in another scope, and from a folder of `path_stem`."""
+    """Its id tells it from a namesake in another scope, and from a folder of `replica_path`."""
     return f"{re.sub('[/#]', '~', name[:200])}.{dataset_id:x}"
 
 
@@ -101,9 +143,11 @@ def folder_for(name: str, file_id: int, folder: str | None) -> str | None:
 def name_in(path: str) -> str | None:
     """Of the file for which Kestrel made the path. Version 0.4 and earlier wrote only the start of a long one."""
     folder, _, last = path.partition("/")[2].partition("/")
-    start, spelt = INCARNATION_SUFFIX.sub("", last), re.fullmatch("_([0-9]{2})(.*)", folder)
-    if len(start) == 200 and spelt:
-        return (start + spelt[2][: int(spelt[1])]).replace("~", "/")
+    if not (own := own_name(last)):
+        return None
+    start = "".join(last.rpartition("/")[:2]) + own.name
+    if len(start) == 200 and (rest := re.fullmatch("_([0-9]{2})(.*)", folder)):
+        return (start + rest[2][: int(rest[1])]).replace("~", "/")
     return start.replace("~", "/") if 0 < len(start) < 200 else None
 
 
@@ -120,12 +164,12 @@ def moved_to(folder: str, path: str) -> str:
 
 
 def is_clients_path(path: str) -> bool:
-    return path.endswith(f"{SIGNED:x}")
+    return (own := own_name(path)) is not None and own.incarnation & SIGNED == SIGNED
 
 
 def is_within_clients_path(path: str) -> bool:
     """An upload's URL writes its own path, and at real stores all beneath it."""
-    return any(is_clients_path(part) and incarnation_of(part) for part in path.split("/"))
+    return any(map(is_clients_path, path.split("/")))
 
 
 def is_own_path(path: str) -> bool:
@@ -138,5 +182,4 @@ def is_own_path(path: str) -> bool:
 
 def incarnation_of(path: str) -> tuple[int, int] | None:
     """The file id and incarnation in a path that `replica_path` made."""
-    match = INCARNATION_SUFFIX.search(path)
-    return (int(match[1], 16), int(match[2], 16)) if match else None
+    return own[:2] if (own := own_name(path)) else None

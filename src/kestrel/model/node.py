@@ -9,8 +9,10 @@ ROLES = ("api", "evaluator", "mover", "verifier", "expirer", "reaper", "auditor"
 STEWARD = "steward"  # Only a catalogue of several cells has this role.
 ALL_ROLES = (*ROLES, STEWARD)
 REGISTRAR = "registrar"  # An API process that listens on no port. To the catalogue it is one like any other.
-API_ROLES = ("api", REGISTRAR)
-LAUNCHED_ROLES = (*ALL_ROLES, REGISTRAR)
+FINDER = "finder"  # Likewise. It reads several cells for the look-ups of its machine.
+AIDES = (REGISTRAR, FINDER)
+API_ROLES = ("api", *AIDES)
+LAUNCHED_ROLES = (*ALL_ROLES, *AIDES)
 BACKUP_CLIENT = "kestrel-backup"  # How the connections that copy WAL and bases begin their names. They are no standbys.
 
 

@@ -50,6 +50,7 @@ class RuleState(StrEnum):
     OK = "OK"
     REPLICATING = "REPLICATING"
     STUCK = "STUCK"
+    WAITING_APPROVAL = "WAITING_APPROVAL"  # Only in answers. Such a rule is not among the rules yet.
 
 
 @dataclass(frozen=True, slots=True)
@@ -235,6 +236,8 @@ class RuleRequest:
     awaits_upload: bool = False  # It counts as `by_upload` only once an upload to its store has joined the dataset.
     own_word: bool = False  # It did not come from Rucio's client, so `by_upload` need not be guessed.
     of_contents: bool = False  # As in `Sentence`.
+    asker: str | None = None  # The calling account, unless it is an administrator. Marked stores make its rule wait.
+    ask_approval: bool = False  # It waits wherever it is.
 
 
 @dataclass(frozen=True, slots=True)
@@ -322,3 +325,7 @@ class Progress(Struct, frozen=True):
     pending: bool  # Some locks are still to be worked out.
     error: str | None
     complete: bool = False  # It is OK, and its DID and all beneath are closed.
+
+    @classmethod
+    def of_waiting(cls, excuse: str) -> "Progress":
+        return cls(RuleState.WAITING_APPROVAL, 0, 0, 0, 0, 0, True, excuse)

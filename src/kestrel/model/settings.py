@@ -134,7 +134,7 @@ OIDC_CLIENT = _define(
 )
 OIDC_ALSO_ASK = _define("oidc.also_ask", "", str, "Further scopes that such a sign-in asks for, such as wlcg.groups.")
 OIDC_GROUPS = _define("oidc.groups", "", parse_groups, "The accounts and quotas that a token's groups give, as JSON.")
-OIDC_GROUPS_CLAIM = _define("oidc.groups_claim", "wlcg.groups groups", str, "The claims that list a token's groups.")
+OIDC_GROUPS_CLAIM = _define("oidc.groups_claim", "wlcg.groups groups", str, "The fields that list a token's groups.")
 OIDC_TRUST: tuple[Setting[Any], ...] = OIDC_ISSUER, OIDC_AUDIENCE, OIDC_SCOPE, OIDC_GROUPS, OIDC_GROUPS_CLAIM
 
 X509_PORT = _define(
@@ -275,9 +275,15 @@ BIRTHS = _define(
 )
 
 HISTORY_KEEP = _define("history.keep", "90d", read_duration, "How long events stay in the feed and the history.")
-# With "1d", a file at rest takes about a quarter of the room. It is off until the fault test has run long enough with
-# it. Turn it on when the catalogue's disk is the limit. See journal/packs.md.
-PACK_AFTER = _define("files.pack_after", "never", parse_period, "How long a file rests before it is packed, or never.")
+PACK_AFTER = _define("files.pack_after", "1h", parse_period, "How long a file rests before it is packed, or never.")
+# A period frees about 100 bytes for each ended rule. It is off since a later repeat then makes the rule again, even one
+# that erases. Turn it on if no request or import is ever repeated so late. See journal/bugs/forgotten-id-erases.md.
+KEEP_RULE_IDS = _define(
+    "rules.keep_ids",
+    "never",
+    parse_period,
+    "When an ended rule's id is forgotten, after at least 7d. A later repeat makes the rule again, even if it erases.",
+)
 USAGE_KEEP = _define("usage.keep", "730d", read_duration, "How long the daily figures of usage and traffic are kept.")
 METRICS_NAMES = _define(
     "metrics.names",

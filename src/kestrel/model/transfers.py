@@ -61,6 +61,26 @@ class Standing(NamedTuple):
     party: str = ""  # Its activity, if that has a weight. It then shares as an account of its own would.
 
 
+class Reserved(NamedTuple):
+    """A store's room for the rest of the datasets that are being recalled to it."""
+
+    datasets: frozenset[int]
+    bytes: int
+    waiting: frozenset[tuple[int, int]]  # Rules and datasets. Those of their files that are on disk wait too.
+
+
+class Waiting(NamedTuple):
+    """A rule's datasets whose recall waits for room at a store."""
+
+    store: int
+    datasets: int
+    files: int
+    bytes: int
+    ahead: int  # Datasets that wait before its first.
+    short: int  # The bytes that must be freed until that can begin.
+    seconds: float | None  # Until then, if there is anything to go by.
+
+
 class Lease(NamedTuple):
     store: int
     mover: int

@@ -171,6 +171,7 @@ class Wire(asyncio.Protocol):
         self.wake()
         # These refer back to it. The collector seldom runs, and does not know how large the transport's buffers are.
         del self.message, self._parser
+        self._waiter = None
         note_closed_connection()
 
     def pause_writing(self) -> None:

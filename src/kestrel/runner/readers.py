@@ -52,7 +52,7 @@ class Absent(NoAnswer):
 class Readers:
     def __init__(self, context: "Context") -> None:
         self._context = context
-        self._slots = ReadingSlots(context.db)
+        self.slots = ReadingSlots(context.db)
         self._in_hand: Counter[str] = Counter()
         self._rests_until: dict[tuple[str, int], float] = {}  # By reader and store.
 
@@ -69,17 +69,18 @@ class Readers:
         """
         if not self.serve(store, path, wanted.size):
             return None
-        if self._slots.is_crowded(store):
+        if self.slots.is_crowded(store):
             raise StorageError(f"{store.name} has many readings in hand.", store=store.id, kind=Failure.BUSY)
         driver = self._context.driver
-        if not listed and trust_in(store).mounts_as_one:  # Otherwise the reader looks, at the door that it reads from.
-            async with driver.mounted(store):
-                pass
-        try:
-            async with self._slots.turn(store, wanted.size):
-                found = await self._ask_any(store, path, wanted, listed)
-        except NoAnswer:
-            return None
+        with self.slots.holding(store):
+            if not listed and trust_in(store).mounts_as_one:  # Else the reader looks, at the door that it reads from.
+                async with driver.mounted(store):
+                    pass
+            try:
+                async with self.slots.turn(store, wanted.size):
+                    found = await self._ask_any(store, path, wanted, listed)
+            except NoAnswer:
+                return None
         if found == wanted and not listed:
             await driver.require_own_mount(store, path)
         return found == wanted

@@ -4,10 +4,11 @@ import asyncio
 import contextvars
 import secrets
 import time
-from collections import deque
 from collections.abc import AsyncIterator, Callable, Mapping
 from contextlib import asynccontextmanager, suppress
 from dataclasses import dataclass, field
+from heapq import heappop, heappush
+from itertools import count
 
 from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.queues import shares
@@ -61,7 +62,7 @@ class _Line:
     own: Callable[[], int] | None = None
     wanted: int = 0
     running: int = 0
-    waiting: deque[asyncio.Future[None]] = field(default_factory=deque)
+    waiting: list[tuple[float, int, asyncio.Future[None]]] = field(default_factory=list)  # A heap.
 
     @property
     def need(self) -> Need:
@@ -71,7 +72,7 @@ class _Line:
         """All that is free at once. A lock would pass on one in each turn of the loop, and a busy loop has few."""
         most = min(granted, self.own()) if self.own else granted
         while self.waiting and self.running < most:
-            if not (turn := self.waiting.popleft()).done():
+            if not (turn := heappop(self.waiting)[2]).done():
                 self.running += 1
                 turn.set_result(None)
 
@@ -83,19 +84,22 @@ class Turns:
         self._shares = Shares(db)
         self._lines: dict[str, _Line] = {}
         self._renewing: asyncio.Task[None] | None = None
+        self._numbers = count()
 
     def wanted(self, key: str) -> int:
         """Those that have their turns, and those that wait."""
         return self._lines[key].wanted if key in self._lines else 0
 
     @asynccontextmanager
-    async def turn(self, key: str, whole: int, *, own: Callable[[], int] | None = None) -> AsyncIterator[None]:
-        """`own` is a further limit, for this process."""
+    async def turn(
+        self, key: str, whole: int, *, own: Callable[[], int] | None = None, rank: float = 0
+    ) -> AsyncIterator[None]:
+        """`own` is a further limit, for this process. Of those that wait, the lowest `rank` goes first."""
         line = self._lines.get(key) or self._lines.setdefault(key, _Line())
         line.whole, line.own, line.wanted = whole, own, line.wanted + 1
         if not self._renewing or self._renewing.done():
             self._renewing = asyncio.create_task(self._keep(), context=contextvars.Context())
-        line.waiting.append(turn := asyncio.get_running_loop().create_future())
+        heappush(line.waiting, (rank, next(self._numbers), turn := asyncio.get_running_loop().create_future()))
         try:
             line.hand_out(self._shares[key])
             await turn

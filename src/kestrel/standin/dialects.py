@@ -61,6 +61,7 @@ class Dialect(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_fi
     read_only_subject: str | None = None
     checksum_program: bool = False  # Reads the file for each checksum, syncs it, and gives it as UNIXcksum too.
     speaks_root: bool = False  # At the same port, as far as it takes to sync a file.
+    puts_off_truncation: bool = False  # There, each connection's first is told to wait, while later requests go on.
     syncs_copies: Literal["never", "if asked", "always"] = "never"  # Those that it pulls. EOS is asked in the URL.
     first_read_takes: float = 0  # Seconds, before the answer to a GET of a file that it has never served.
     serves_after: float = 0  # Seconds from a write until a GET finds the file.

@@ -15,7 +15,7 @@ from typing import BinaryIO, NamedTuple
 
 from kestrel.standin import synthetic
 from kestrel.standin.log import Log
-from kestrel.standin.pacing import Pacing
+from kestrel.standin.pacing import Pacing, Stage
 from kestrel.standin.spec import StoreSpec
 from kestrel.standin.syncs import Syncs
 
@@ -98,7 +98,7 @@ class Disk:
             os.setxattr(self.locate(path), SYNCED, b"")
         elif (cached := self.cached_adler32(path, found)) is not None:
             return cached
-        await self.pacing.sum_up(path, found.size)
+        await self.pacing.pass_over(Stage.SUMMING, path, found.size)
         return await asyncio.to_thread(self._sum, path, found)
 
     def _sum(self, path: str, found: Found) -> int:

@@ -138,7 +138,7 @@ class Front:
         url_path = request.path
         if mode == "busy":
             return too_many(1)
-        address = self._disk.pacing.peer_of(request) or request.remote
+        address = self._disk.pacing.address_of(request)
         if self._limit and not request.query.endswith("server=1") and (refusal := self._limit.refusal(address)):
             return refusal
         if url_path == DISCOVERY:

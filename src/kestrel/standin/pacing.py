@@ -3,6 +3,7 @@
 import asyncio
 import os
 import time
+from enum import StrEnum
 from pathlib import Path
 
 import msgspec
@@ -13,7 +14,7 @@ from kestrel.standin.spec import StoreSpec
 
 PLACE = "X-Standin-Place"  # With it a store that pulls gives its name and region. A real network would know.
 _BURST = 0.05  # Seconds of unused rate that may be made up, since sleeps overshoot.
-_READINGS = "readings.jsonl"
+_SPANS = "spans.jsonl"
 
 
 class Throttle:
@@ -28,9 +29,24 @@ class Throttle:
                 await asyncio.sleep(self._free_at - now)
 
 
-class Reading(msgspec.Struct, frozen=True):
-    """Of a whole file, to send it or to sum it."""
+class Stage(StrEnum):
+    """What a store does with a file. Each but the first passes over its disks once."""
 
+    QUEUEING = "queueing a copy"
+    UPLOAD = "taking an upload"
+    PULLING = "pulling a copy"
+    WITHIN = "copying within itself"
+    SENDING = "sending"
+    SERVING = "reading for its own site"
+    SUMMING = "summing"
+    SYNCING = "syncing"
+
+
+READINGS = (Stage.SENDING, Stage.SERVING, Stage.SUMMING)  # They are logged only for a whole file.
+
+
+class Span(msgspec.Struct, frozen=True, array_like=True):
+    stage: Stage
     began: float
     ended: float
     path: str
@@ -46,6 +62,14 @@ class Pacing:
         """The name of the store that asks, if it has said."""
         return request.header(PLACE.lower()).partition(" ")[0] if self._spec.region else ""
 
+    def address_of(self, request: Request) -> str | None:
+        """All are on loopback. In a region, a store, a reader and the jobs with signed URLs have their own."""
+        if peer := self.peer_of(request):
+            return peer
+        if self._spec.region and not request.header("authorization"):
+            return "reader" if self.is_at_site(request) else "jobs"
+        return request.remote
+
     def is_at_site(self, request: Request) -> bool:
         """Then its bytes cross no link."""
         return self.peer_of(request) == self._spec.name or bool(request.header(READER_HEADER.lower()))
@@ -60,27 +84,26 @@ class Pacing:
     async def use_disk(self, size: int) -> None:
         await self._disk.take(size, self._disk_rate)
 
-    async def sum_up(self, path: str, size: int) -> None:
-        """Takes as long as reading the file for its checksum does."""
-        began = time.time()
-        await self.write_out(size)
-        self.note_reading(began, path)
-
-    async def write_out(self, size: int) -> None:
-        """Takes as long as a sync does, which passes over the file as a checksum does."""
-        own = Throttle()
+    async def pass_over(self, stage: Stage, path: str, size: int) -> None:
+        """Takes as long as a checksum or a sync does."""
+        own, began = Throttle(), time.time()
         if rate := self._spec.summing_rate:
             for start in range(0, size, step := max(1, int(rate / 5))):
                 await self.use_disk(piece := min(step, size - start))
                 await own.take(piece, rate)
+        self.note(stage, began, path)
 
-    def note_reading(self, began: float, path: str) -> None:
+    def note(self, stage: Stage, began: float, path: str) -> None:
         if self._spec.log_readings:
-            with open(f"{self._spec.state}/{_READINGS}", "ab", buffering=0) as log:
-                log.write(msgspec.json.encode(Reading(began, time.time(), path)) + b"\n")
+            with open(f"{self._spec.state}/{_SPANS}", "ab", buffering=0) as log:
+                log.write(msgspec.json.encode(Span(stage, began, time.time(), path)) + b"\n")
 
 
-def read_readings(state_folder: str | Path) -> list[Reading]:
-    file = Path(state_folder, _READINGS)
+def read_readings(state_folder: str | Path) -> list[Span]:
+    return [span for span in read_spans(state_folder) if span.stage in READINGS]
+
+
+def read_spans(state_folder: str | Path) -> list[Span]:
+    file = Path(state_folder, _SPANS)
     whole_lines = file.read_bytes().rpartition(b"\n")[0] if os.path.exists(file) else b""
-    return msgspec.json.Decoder(Reading).decode_lines(whole_lines)
+    return msgspec.json.Decoder(Span).decode_lines(whole_lines)

@@ -15,6 +15,7 @@ from kestrel.standin.dialects import Dialect
 from kestrel.standin.disk import Disk
 from kestrel.standin.limits import CopyQueue
 from kestrel.standin.link import Stream
+from kestrel.standin.pacing import Stage
 from kestrel.standin.writing import Write
 
 _SOURCE_TIMEOUT = 60
@@ -33,9 +34,9 @@ def too_small(dialect: Dialect) -> str:
 
 class Pull:
     def __init__(
-        self, disk: Disk, link: Stream, http: Http, request: Request, path: str, queue: CopyQueue | None
+        self, disk: Disk, link: Stream, http: Http, request: Request, path: str, queue: CopyQueue | None, stage: Stage
     ) -> None:
-        self._queue, self._queued = queue, False
+        self._queue, self._queued, self._stage = queue, False, stage
         self._disk, self._link, self._http, self._request, self._path = disk, link, http, request, path
         self._dialect = disk.spec.dialect
         self._write: Write | None = None
@@ -82,8 +83,9 @@ class Pull:
 
     async def _copy_in_turn(self, overwrite: bool) -> str:
         assert self._queue
-        self._queued = True
+        self._queued, began = True, time.time()
         async with self._queue.turn(self._header("Source")):
+            self._disk.pacing.note(Stage.QUEUEING, began, self._path)
             return await self._copy(overwrite)
 
     async def _copy(self, overwrite: bool) -> str:
@@ -99,7 +101,7 @@ class Pull:
             with Write(self._disk, "copy", self._path, overwrite) as self._write:
                 with await self._ask_source("GET") as reply:
                     await self._write.receive(
-                        partial(peers.through, way, reply.chunk) if way else reply.chunk, self._link
+                        partial(peers.through, way, reply.chunk) if way else reply.chunk, self._link, self._stage
                     )
                 self._compare_digest(reply, self._write)
                 if self._write.size < self._dialect.least_bytes:

@@ -10,10 +10,10 @@ import zlib
 from functools import cache
 from statistics import NormalDist
 
-from kestrel.model.names import INCARNATION_SUFFIX
+from kestrel.model.names import own_name
 
 VARIANTS = 1 << 16
-INCARNATIONS = 1 << 16  # A path with an incarnation below this names a background file.
+INCARNATIONS = 1 << 16  # A path with an incarnation from 0 up to this names a background file.
 _SMALLEST, _LARGEST = 1 << 10, 16 << 10
 LIFELIKE, LIFELIKE_VARIANTS = "real.", 1 << 12  # They are numbered after the others.
 _MEDIAN, _SIGMA, _MOST = 163_000, 1.2, 10_000_000
@@ -30,9 +30,7 @@ def facts(name: str) -> tuple[int, int]:
 
 def name_in(path: str) -> str | None:
     """The flattened name, if the path is that of a background file."""
-    last = path.rpartition("/")[2]
-    suffix = INCARNATION_SUFFIX.search(last)
-    return last[: suffix.start()] if suffix and int(suffix[2], 16) < INCARNATIONS else None
+    return own.name if (own := own_name(path)) and 0 <= own.incarnation < INCARNATIONS else None
 
 
 def _variant(name: str) -> int:

@@ -20,6 +20,7 @@ from kestrel.standin.disk import Disk, Found
 from kestrel.standin.library import Library
 from kestrel.standin.limits import CopyQueue
 from kestrel.standin.link import Link, Stream, Uplink
+from kestrel.standin.pacing import Stage
 from kestrel.standin.paths import inside_root
 from kestrel.standin.pull import Pull, too_small
 from kestrel.standin.push import push
@@ -107,7 +108,7 @@ class WebDav:
             return await self._part(stream, path, found, headers, int(wanted[1]), min(int(wanted[2]), found.size - 1))
         if not found.size:
             return Response(headers=headers)
-        noted = partial(self._disk.pacing.note_reading, began, path)
+        noted = partial(self._disk.pacing.note, Stage.SERVING if within else Stage.SENDING, began, path)
         if found.size <= stream.piece:
             with self._disk.open(path, found) as file:
                 whole = await _next_piece(stream, file, found.size, first=True)
@@ -127,7 +128,7 @@ class WebDav:
             return text(403, "file exists, and the token may not overwrite")
         with write, self._locking(path):
             uplink = Uplink(self._inbound, lambda: request.hung_up, self._disk.spec.linger)
-            await write.receive(request.chunk, self._stream(uplink))
+            await write.receive(request.chunk, self._stream(uplink), Stage.UPLOAD)
             await write.finish()
         return Response(201)
 
@@ -143,7 +144,9 @@ class WebDav:
         self._require_replacing(path, grant)
         is_own = urlsplit(request.header("source")).netloc.endswith(f":{self._disk.spec.port}")
         stream = Stream((self._within if is_own else None) or self._inbound, self._disk.pacing, None)
-        pull = Pull(self._disk, stream, self._http, request, path, self._queue)
+        pull = Pull(
+            self._disk, stream, self._http, request, path, self._queue, Stage.WITHIN if is_own else Stage.PULLING
+        )
         return await pull.run(self._may_replace(path, grant))
 
     async def move(self, request: Request, path: str, grant: Grant) -> Response:

@@ -2,6 +2,7 @@
 
 import fcntl
 import os
+import time
 import zlib
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
@@ -9,6 +10,7 @@ from contextlib import suppress
 from kestrel.standin.disk import FINISHED, SYNCED, UNFINISHED, Disk, cache_adler32
 from kestrel.standin.faults import get_fault
 from kestrel.standin.link import Stream
+from kestrel.standin.pacing import Stage
 
 
 class Write:
@@ -56,7 +58,8 @@ class Write:
         moved = not self._disk.find(self._path) and os.fstat(self._file.fileno()).st_nlink
         return self._disk.locate(self._disk.path_of(self._file.fileno()) if moved else self._path)
 
-    async def receive(self, next_chunk: Callable[[], Awaitable[bytes]], link: Stream) -> None:
+    async def receive(self, next_chunk: Callable[[], Awaitable[bytes]], link: Stream, stage: Stage) -> None:
+        began = time.time()
         while chunk := await next_chunk():
             step = link.piece  # It changes with the fault switch.
             for start in range(0, len(chunk), step):
@@ -67,9 +70,10 @@ class Write:
                     rest = rest[self._file.write(rest) :]
                 self.size += len(piece)
                 self.adler32 = zlib.adler32(piece, self.adler32)
+        self._disk.pacing.note(stage, began, self._path)
 
     async def sync(self) -> None:
-        await self._disk.pacing.write_out(self.size)
+        await self._disk.pacing.pass_over(Stage.SYNCING, self._path, self.size)
         os.setxattr(self._file.fileno(), SYNCED, b"")
 
     async def finish(self) -> None:

@@ -33,6 +33,10 @@ def waiting_at_most(seconds: float | None) -> Iterator[None]:
         _at_most.reset(earlier)
 
 
+def _seconds(retry_after: str) -> float:
+    return min(int(retry_after) if retry_after.isdecimal() and len(retry_after) < 10 else 1, _LONGEST_WAIT)
+
+
 class _Pace:
     def __init__(self) -> None:
         self.rate = _FIRST_RATE
@@ -46,6 +50,9 @@ class _Pace:
                 await asyncio.sleep(wait)
             self._next = max(self._next, time.monotonic() - _SLACK) + 1 / self.rate
             self.rate += _GAIN
+
+    def rest(self, seconds: float) -> None:
+        self._next = max(self._next, time.monotonic() + seconds)
 
     def cut(self) -> None:
         if (now := time.monotonic()) - self._cut_at >= _CUT_EVERY:
@@ -69,19 +76,21 @@ class Busy:
             if pace.rate > _UNLIMITED:
                 self.paces.pop(store.id, None)
 
-    def slow_down(self, store: Store) -> None:
+    def slow_down(self, store: Store, retry_after: str = "") -> None:
+        """`retry_after` is for a refusal that nobody sits out. No request then has its turn sooner."""
         if store.id in self.paces:
             self.paces[store.id].cut()
         elif self._patience:
             self.paces[store.id] = _Pace()
+        if retry_after and (pace := self.paces.get(store.id)):
+            pace.rest(_seconds(retry_after))
 
     async def sit_out(self, store: Store, retry_after: str, give_up: float | None) -> float:
         """Call it after a refusal. Returns when the request may be sent again, with the `give_up` for the next."""
         self.slow_down(store)
         now = clock.seconds()
         give_up = min(give_up or math.inf, now + min(self._patience, _at_most.get() or math.inf))
-        asked = int(retry_after) if retry_after.isdecimal() and len(retry_after) < 10 else 1
-        wait = min(asked, _LONGEST_WAIT) + random.uniform(0.05, 0.5)
+        wait = _seconds(retry_after) + random.uniform(0.05, 0.5)
         if now + wait >= give_up:
             said = "asks us to slow down" if store.keys else "answers 429"
             raise StorageError(f"{store.name} is too busy: it {said}.", store=store.id, kind=Failure.BUSY)

@@ -17,6 +17,7 @@ from typing import NamedTuple
 from kestrel.catalogue.cells import grid_changes
 from kestrel.catalogue.copies import twins
 from kestrel.catalogue.copies.twins import Doomed
+from kestrel.catalogue.db.connections import for_everyone
 from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.decisions.stores.store_kinds import may_link_into, trust_in, why_kept
@@ -26,7 +27,7 @@ from kestrel.model.files import File, Replica, ReplicaState
 from kestrel.model.markers import is_marker
 from kestrel.model.stores import Store
 from kestrel.model.tasks import Later
-from kestrel.runner.batcher import batched_reads, batched_reads_everywhere
+from kestrel.runner.batcher import Batcher, batched_reads, batched_reads_near
 from kestrel.runner.context import Context
 from kestrel.storage.driver import Driver, Facts, Node
 from kestrel.storage.errors import Failure, StorageError
@@ -62,8 +63,8 @@ class LastLook:
     def __init__(self, context: Context) -> None:
         self._context = context
         self._own_twins = batched_reads(context.db, twins.of)
-        self._all_twins = batched_reads_everywhere(context.db, twins.of)
-        self._may_have_twins = batched_reads_everywhere(context.db, _near_adoptions, only_first=True)
+        self._all_twins = batched_reads_near(context.db, twins.of, twins.whereabouts)
+        self._may_have_twins = Batcher(self._ask_first)
         self._neighboured: tuple[object, dict[int, bool]] = None, {}  # For one version of the stores.
 
     async def judge(self, file: File, replica: Replica) -> tuple[Judged, str | None]:
@@ -197,9 +198,14 @@ class LastLook:
             return adler32, await self._listed(doomed._replace(adler32=adler32))
         return None, listed
 
+    async def _ask_first(self, stores: list[int]) -> list[bool]:
+        """Cell 0, since this one may not have heard yet."""
+        with for_everyone():
+            return await self._context.db.cell(0).read(partial(_near_adoptions, ids=stores))
+
     async def _listed(self, doomed: Doomed) -> twins.Twins:
         """Where nothing was ever adopted, a replica's deletion needs no third cell."""
-        if doomed.writer and self._context.db.grid.cells and not any(await self._may_have_twins(doomed.store)):
+        if doomed.writer and self._context.db.grid.cells and not await self._may_have_twins(doomed.store):
             return await self._own_twins(doomed)
         return twins.joined(await self._all_twins(doomed))
 

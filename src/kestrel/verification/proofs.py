@@ -11,19 +11,20 @@ from operator import attrgetter
 from msgspec.structs import replace
 
 from kestrel.catalogue.audit import probes
-from kestrel.catalogue.lifecycle import deletion, replicas
-from kestrel.catalogue.lifecycle.replicas import Observation, Verdict
+from kestrel.catalogue.lifecycle import deletion, replicas, temporary
+from kestrel.catalogue.lifecycle.replicas import Observation, Scratch, Verdict
 from kestrel.decisions.deletion import dooming, sparing
 from kestrel.decisions.deletion.dooming import Intent, Unvouched, Warrant
-from kestrel.decisions.stores.store_kinds import trust_in
+from kestrel.decisions.stores.store_kinds import may_be_off_tape, trust_in
 from kestrel.model.byte_scale import scaled
 from kestrel.model.files import GAVE_WAY, File, Replica, ReplicaState
 from kestrel.model.settings import READ_DIRECTLY, RECALL_AFTER
 from kestrel.model.tasks import STUCK_AFTER, Kept, Later, Task
-from kestrel.runner.batcher import batched_writes, on_free_files
+from kestrel.runner.batcher import batched_reads, batched_writes, on_free_files
 from kestrel.runner.context import Context
 from kestrel.runner.pace import IN_WAVES
 from kestrel.runner.readers import NoAnswer
+from kestrel.runner.reading_slots import ReadingSlots
 from kestrel.runner.worker import BUSY_REST, looker
 from kestrel.storage.busy import waiting_at_most
 from kestrel.storage.errors import Failure, StorageError
@@ -45,6 +46,7 @@ class Proofs:
         self._look = looker(context)
         self._outages: dict[int, tuple[datetime, float]] = {}  # By store: when it began, and when we learnt of it.
         self._busy_until: dict[int, float] = defaultdict(float)  # By store.
+        self._pulls_rest_until: dict[tuple[int, int], float] = defaultdict(float)  # By link.
         self._disputed: dict[tuple[int, str], datetime | None] = {}  # By witness and fault: its last reading by then.
         self._locality = Localities(context)
         self.readings = Readings(context)
@@ -54,6 +56,7 @@ class Proofs:
         self._record = batched_writes(context.db, on_free_files(replicas.record, attrgetter("file")), IN_WAVES)
         # It asks for as long as its doubt lasts, so a reading that has begun will do.
         self._suspect = batched_writes(context.db, partial(replicas.suspect, afresh=False))
+        self._recalled_from = batched_reads(context.db, temporary.witnesses)
         self._have_read = batched_writes(context.db, probes.ask_as_witnesses)
 
     def _wait_for(self, store: int, sick_since: datetime) -> float:
@@ -115,6 +118,8 @@ class Proofs:
         self, task: Task, file: File, doomed: Replica, candidates: list[Replica], obstacle: Later | None
     ) -> Intent | None:
         grid = self._context.db.grid
+        if intent := await self._on_its_recall(file, doomed, candidates):
+            return intent
         unread: list[Replica] = []
         for witness in candidates:
             store = grid.stores[witness.store]
@@ -149,6 +154,24 @@ class Proofs:
             raise obstacle  # That is soon over, and spares a recall.
         return await self._by_reading(task, file, doomed, unread)
 
+    async def _on_its_recall(self, file: File, doomed: Replica, candidates: list[Replica]) -> Intent | None:
+        """A carousel's copy needs no second recall, if the replica that it came from is still on tape."""
+        stores, tapes = self._context.db.grid.stores, self._context.db.grid.tapes
+        proven = (one for one in candidates if one.store in tapes and not may_be_off_tape(stores[one.store], one))
+        on_tape = {one.incarnation: one for one in proven}
+        if not on_tape or doomed.store in tapes or doomed.state is not ReplicaState.AVAILABLE:
+            return None
+        if (source := await self._recalled_from((file.id, doomed.incarnation))) is None or source not in on_tape:
+            return None
+        try:
+            if not (fault := await self._fault_of(file, on_tape[source], read=False, fresh=False)):
+                return Intent(file, doomed, (on_tape[source],), on_recall=True)
+        except StorageError as error:
+            if len(candidates) > 1:
+                return None
+            raise await self._unchecked(file, on_tape[source], error) from None
+        raise await self._failed(file, on_tape[source], fault)
+
     async def _as_it_may_be(self, file: File, doomed: Replica) -> Replica:
         """A write that never passed its check counts as good, unless its store now shows it missing or wrong."""
         if sparing.was_good(file, doomed):
@@ -167,11 +190,16 @@ class Proofs:
         if self._has_reader(file, witness):
             if not await self._lacks_only_a_witness(file, doomed):
                 return None
+            if task.attempts < STUCK_AFTER:
+                served = [one for one in unread if self._has_reader(file, one)]
+                witness = await self._least_busy(file, served, self._context.readers.slots)
             with suppress(NoAnswer):
                 return await self._read(file, doomed, witness, self.readings.by_reader)
         here = stores[witness.store].tape or self._is_read_here(file, witness, doomed)
         if not here and (copiable := [one for one in unread if self._can_be_copied(task, file, one)]):
-            return Intent(file, doomed, (copiable[0],), await self._read_by_copy(task, file, doomed, copiable[0]))
+            witness = await self._least_busy(file, copiable, self._scratches.slots)
+            pulled = await self._pulled_instead(file, doomed, witness)
+            return pulled or await self._read_by_copy(task, file, doomed, witness)
         begins_no_recall = len(unread) == 1 and self.readings.recalls.would_not_ask(witness)
         if not begins_no_recall and not await self._lacks_only_a_witness(file, doomed):
             return None
@@ -182,6 +210,15 @@ class Proofs:
             return await self._read(file, doomed, witness)
         await self._have_read((file.id, witness.store))
         raise Later(dooming.READ_FIRST)
+
+    async def _least_busy(self, file: File, witnesses: list[Replica], slots: ReadingSlots) -> Replica:
+        """Of those that are as likely to pass and to stay as the first."""
+        grid = self._context.db.grid
+        best = sparing.standing(file, witnesses[0], grid)
+        equals = {one.store: one for one in witnesses if sparing.standing(file, one, grid) == best}
+        if len(equals) == 1 or any(best):  # Spare copies must agree on which of them stays.
+            return witnesses[0]
+        return equals[(await slots.choose([grid.stores[id_] for id_ in equals], file.bytes)).id]
 
     def _has_reader(self, file: File, witness: Replica) -> bool:
         store = self._context.db.grid.stores[witness.store]
@@ -196,15 +233,18 @@ class Proofs:
                 raise await self._failed(file, witness, fault)
             if store.tape:  # So that one recall serves all of the file's spare copies.
                 await self._record(Observation(file.id, witness, Verdict.READ, began=file.seen_at))
-            if time.monotonic() - began < dooming.WITNESS_VALIDITY.total_seconds() / 3:
-                return Intent(file, doomed, (witness,), read_from=file.seen_at)
-            # A long reading is stale by its end. So the witness must show again, after a new look at the file.
-            later = await self._look(file.id)
-            shown = await self._context.driver.describe(store, file.path(witness))
+            later = await self._still_shown(file, witness, began)
         except StorageError as error:
             raise await self._unchecked(file, witness, error) from None
-        there = shown and shown.bytes == file.bytes
-        return Intent(later, doomed, (witness,), read_from=file.seen_at) if later and there else None
+        return Intent(later, doomed, (witness,), read_from=file.seen_at) if later else None
+
+    async def _still_shown(self, file: File, witness: Replica, began: float) -> File | None:
+        """A long reading is stale by its end. So the witness must show again, after a new look at the file."""
+        if time.monotonic() - began < dooming.WITNESS_VALIDITY.total_seconds() / 3:
+            return file
+        later = await self._look(file.id)
+        shown = await self._context.driver.describe(self._context.db.grid.stores[witness.store], file.path(witness))
+        return later if shown and shown.bytes == file.bytes else None
 
     def _is_read_here(self, file: File, witness: Replica, doomed: Replica) -> bool:
         """And not by a copy within its store. An upload is to be written there only once, if it is not huge."""
@@ -244,17 +284,41 @@ class Proofs:
             return True
         return False
 
-    async def _read_by_copy(self, task: Task, file: File, doomed: Replica, witness: Replica) -> Replica:
-        """Returns the scratch copy. Its size and checksum say more of the witness than the witness's own."""
+    async def _read_by_copy(self, task: Task, file: File, doomed: Replica, witness: Replica) -> Intent:
+        """The scratch copy's size and checksum say more of the witness than the witness's own."""
         if not await self._scratches.has_room(witness.store):
             self._context.breakers.doubt(witness.store)
             waited = (file.seen_at - task.since).total_seconds()
             raise Later("Its witness waits for its turn to be read.", delay=min(60, max(0.5, waited / 4)))
-        intent = Intent(file, doomed, ())
-        if scratch := await self._scratches.proof_of(file, witness, lambda one: self._begin_reading((intent, one))):
-            return scratch
+        intent, began = Intent(file, doomed, ()), time.monotonic()
+        scratch = await self._scratches.proof_of(file, witness, lambda one: self._begin_reading((intent, one)))
+        if scratch and (later := await self._still_shown(file, witness, began)):
+            return Intent(later, doomed, (witness,), scratch, read_from=file.seen_at)
         await self._suspect((file.id, witness.store))
         raise Later("Its witness could not be copied, and must be read first.", blamed=witness.store)
+
+    async def _pulled_instead(self, file: File, doomed: Replica, witness: Replica) -> Intent | None:
+        """A copy within a store passes over its disks up to three times. If they are full, one out of it is better."""
+        grid, scratches, began = self._context.db.grid, self._scratches, time.monotonic()
+        source, store = grid.stores[witness.store], grid.stores[doomed.store]
+        slots = scratches.slots
+        if not slots.is_strained(source) or slots.is_strained(store) or slots.is_full(store):
+            return None
+        resting = self._pulls_rest_until[source.id, store.id] > began
+        if resting or scratches.sending.is_full(source) or not sparing.may_pull(file, witness, doomed, grid):
+            return None
+
+        async def begin(scratch: Scratch) -> Replica | None:
+            if not sparing.listed_on_mount(file, witness, source):
+                async with self._context.driver.mounted(source):
+                    await self._context.driver.require_own_mount(source, file.path(witness))
+            return await self._begin_reading((Intent(file, doomed, ()), scratch))
+
+        scratch = await scratches.proof_of(file, witness, begin, store.id)
+        if scratch and (later := await self._still_shown(file, witness, began)):
+            return Intent(later, doomed, (witness,), scratch, read_from=file.seen_at)
+        self._pulls_rest_until[source.id, store.id] = time.monotonic() + PASSED_OVER
+        return None
 
     async def _fault_of(self, file: File, witness: Replica, *, read: bool, fresh: bool) -> str | None:
         """A witness on disk serves bytes: all of them if `read`, and otherwise one."""

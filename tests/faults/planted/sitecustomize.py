@@ -132,6 +132,88 @@ def unanswered_labels():
     call.Call.write = all_but_labels
 
 
+def no_sync():
+    """XRootD is said to have synced a file, and is not asked to."""
+    from kestrel.storage.webdav import syncing
+
+    async def said_so(*_):
+        return True
+
+    syncing.Syncs.sync = said_so
+
+
+def credulous_readers():
+    """A reader's answer acquits a replica, whatever it has found."""
+    from kestrel.runner import readers
+
+    ask = readers.Readers._ask_any
+
+    async def as_wanted(self, store, path, wanted, listed):
+        await ask(self, store, path, wanted, listed)
+        return wanted
+
+    readers.Readers._ask_any = as_wanted
+
+
+def no_replay():
+    """A standby answers before it has replayed what it has received."""
+    from kestrel.catalogue.db import standbys
+
+    async def at_once(*_):
+        pass
+
+    standbys._Node._await_replay = at_once
+
+
+def counted():
+    """No bug. Each use of a path that no answer shows adds a line to the file that COUNTED_IN names."""
+    log = os.open(os.environ["COUNTED_IN"], os.O_WRONLY | os.O_APPEND | os.O_CREAT, 0o644)
+
+    def count(what, times=1):
+        os.write(log, f"{what}\n".encode() * times)
+
+    def after(owner, name, note):
+        original = getattr(owner, name)
+
+        async def noting(*arguments, **options):
+            note(result := await original(*arguments, **options), *arguments)
+            return result
+
+        setattr(owner, name, noting)
+
+    def before(owner, name, note):
+        original = getattr(owner, name)
+
+        def noting(*arguments):
+            note(*arguments)
+            return original(*arguments)
+
+        setattr(owner, name, noting)
+
+    role = sys.orig_argv[sys.orig_argv.index("run") + 1]
+    if role in ("api", "registrar", "finder"):
+        from kestrel.api.lists import Lists
+        from kestrel.api.reads.finding import Finder
+        from kestrel.catalogue.db.standbys import Standbys
+
+        before(Lists, "answer", lambda _, call, __: count(f"answers in a list: {call.route.path}"))
+        before(Lists, "_work_on", lambda _, __, calls: count("lists of several calls", len(calls) > 1))
+        before(Finder, "_begin", lambda _, names: count("names sought by a finder", len(names) * (role == "finder")))
+        before(Standbys, "__setattr__", lambda _, k, v: count("answers of a standby", k == "answered_at" and v > 0))
+    if role == "reader":
+        from kestrel.daemons.reader import Reader
+
+        after(Reader, "_read", lambda found, *_: count("files read by a reader", found.status == 200))
+    if role == "expirer":
+        from kestrel.catalogue.copies import packer
+
+        after(packer, "pack", lambda packed, *_: count("packings of a file", packed))
+    if role in ("api", "registrar", "verifier", "mover"):
+        from kestrel.storage.webdav.syncing import Syncs
+
+        after(Syncs, "sync", lambda synced, *_: count("syncs over root://", synced))
+
+
 if "run" in sys.orig_argv and "store" not in sys.orig_argv:
     for name in os.environ["PLANTED_BUG"].split(","):
         globals()[name]()

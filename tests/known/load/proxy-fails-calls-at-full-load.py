@@ -11,5 +11,5 @@ api = [] if "--control" in sys.argv else ["--kill=api"]
 command = [sys.executable, "-m", "benchmarks.mix", "-k100", "--ha", *api, "--kill=primary"]
 done = subprocess.run([*command, "--quick", "--duration=24", "--without=check"], capture_output=True, text=True)
 print(done.stdout, done.stderr)
-verdict = re.search(r"^(pass|MISS)  no call fails for a kill", done.stdout, re.MULTILINE)
-sys.exit(int(verdict[1] == "MISS") if verdict else 2)
+verdicts = re.findall(r"^(pass|MISS) +(?:no call fails for a kill|in the warm-up too)", done.stdout, re.MULTILINE)
+sys.exit(int("MISS" in verdicts) if verdicts else 2)

@@ -90,7 +90,8 @@ class Lab:
 
     def paths(self, store: str, name: str) -> list[Path]:
         """Where a stand-in has the files that Kestrel wrote for this DID."""
-        return [path for path in self.root_of(store).rglob(name.split(":")[1] + ".*") if path.is_file()]
+        forms = (form.format(name.split(":")[1]) for form in ("{}.*", "*-*-*.{}"))
+        return [path for form in forms for path in self.root_of(store).rglob(form) if path.is_file()]
 
     def erasures(self, did: str) -> list[dict]:
         try:

@@ -96,9 +96,22 @@ func (w *work) poll(rules []*rule) {
 	}
 }
 
+func (w *work) stateBigRule() bool {
+	own := newTally()
+	ok := w.stateRule(w.BigRule, &own)
+	w.seen.Measured.Calls++
+	for why := range own.Failures {
+		w.seen.Measured.Failures[why]++
+		w.seen.BigFailures = append(w.seen.BigFailures, why)
+	}
+	return ok
+}
+
 func (w *work) followBigRule() {
-	if !w.stateRule(w.BigRule, &w.seen.Measured) {
-		return
+	for !w.stateBigRule() { // Its condition is then missed, but the other work must still run beside it.
+		if w.pause(1); w.now() > float64(w.First) {
+			return
+		}
 	}
 	for _, moment := range []int{w.First, w.Stop} {
 		w.pause(float64(moment) - w.now())

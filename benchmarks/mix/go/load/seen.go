@@ -28,6 +28,7 @@ type seen struct {
 	OkAt        map[string]float64 `json:"ok_at"`
 	RepairedAt  map[string]float64 `json:"repaired_at"`
 	BigProgress []int              `json:"big_progress"`
+	BigFailures []string           `json:"big_failures"`
 	Sightings   [][4]any           `json:"sightings"` // When it was asked and answered, the store and the path.
 	Breaches    []string           `json:"breaches"`
 	WarmUp      tally              `json:"warm_up"`

@@ -1,10 +1,11 @@
 """Tells who is calling. A token is checked in the catalogue once, and then remembered until something is revoked."""
 
+import asyncio
 import math
 import time
-from collections.abc import Awaitable, Callable, Collection, Hashable
+from collections.abc import Awaitable, Callable, Collection, Hashable, Iterable
 from datetime import datetime, timedelta
-from typing import NamedTuple
+from typing import Any, NamedTuple
 from uuid import UUID
 
 from kestrel.api.access.oidc import Issuer
@@ -31,6 +32,11 @@ def token_of(request: Request) -> str:
         return sent.decode("latin-1")
     scheme, _, token = request.header("authorization").partition(" ")
     return token.lstrip(" ") if scheme.lower() == "bearer" else ""
+
+
+def has_our_token(request: Request) -> bool:
+    """By its form alone."""
+    return bool(token := token_of(request)) and not access.is_bearer(token)
 
 
 def _credentials(request: Request) -> tuple[str, str | None]:
@@ -106,6 +112,11 @@ class Authenticator:
         known[token, account] = found = SignIn(session, expires_at, min(expires_at, key_good_until))
         return found
 
+    def learn(self, requests: Iterable[Request]) -> asyncio.Future[Any]:
+        """Those that it can are `remembered` afterwards. It never fails."""
+        distinct = {token_of(request): request for request in requests}.values()
+        return asyncio.gather(*map(self.recall, distinct), return_exceptions=True)
+
     async def exchange(self, bearer: str, account: str | None) -> tuple[str, datetime]:
         """A token of ours for an issuer's, and its expiry. Rucio's client would show the issuer's to stores."""
         terms = self._issuer.terms()
@@ -176,7 +187,7 @@ class Authenticator:
         """It is fenced, since a deposed primary knows of no later revocation."""
         began = time.monotonic()
         with for_everyone(queue=False):
-            version = await self._context.db.look_up(access.version), self._issuer.terms()
+            version = await self._context.db.look_up(access.version, probing=True), self._issuer.terms()
         if version != self._version:
             self._version, self._known, self._forgot_at = version, {}, time.monotonic()
         self._polled_at = max(self._polled_at, began)

@@ -48,6 +48,19 @@ def pooled(
     return read
 
 
+def offered(
+    name: str, make: Callable[[Context], Callable[[Item], asyncio.Future[Result]]]
+) -> Callable[[Helper, Item], Awaitable[Result | None]]:
+    """For a read of no one cell, whose asker chooses the helper and minds the grids. None if that declines."""
+    _READS[name] = cast(Make[Item, Result], make)
+
+    async def ask(helper: Helper, item: Item) -> Result | None:
+        answer = await helper.errands.ask((name, 0, item))
+        return cast(Result, answer[1]) if isinstance(answer, tuple) else None
+
+    return ask
+
+
 def begin(
     context: Context, shared: dict[Any, Any], question: tuple[str, int, object]
 ) -> tuple[asyncio.Future[Any], Callable[[asyncio.Future[Any]], object]] | None:

@@ -35,6 +35,15 @@ class Sheaf(Generic[Body]):
         if self.bodies.pop(call, None) is not None:
             self._ending.answer(call, response)
 
+    def answer_after(self, future: asyncio.Future[None], answers: dict[Call, Response]) -> None:
+        due = [(call, response) for call, response in answers.items() if self.bodies.pop(call, None) is not None]
+
+        def answer(_: object) -> None:
+            for call, response in due:
+                self._ending.answer(call, response)
+
+        future.add_done_callback(answer)
+
     def then(self, call: Call, future: asyncio.Future[T], step: Callable[[Call, Body, T], None]) -> None:
         """Takes the step once the future has succeeded. Unless that ends the call or sets its next, it is handed back.
 

@@ -47,7 +47,7 @@ def _asker(patience: Patience, context: Context, partly: bool = True) -> Batcher
 
 
 _READ = pooling.pooled("directory", partial(_asker, Patience(PROMPT.seconds / 2, 0)))  # Its caller has a pause to come.
-_CLAIMER = partial(_asker, Patience(0.05, 0))  # Apart, since a claim may wait for another. A write follows it.
+_CLAIMER = partial(_asker, Patience(0.15, 0))  # Apart, since a claim may wait for another. A write follows it.
 _WAITER = partial(_asker, Patience(0.05, 0), partly=False)
 
 
@@ -115,6 +115,9 @@ async def claim_for_list(births: Mapping[Call, Birth]) -> dict[Call, Cells]:
     if not (first := next(iter(births), None)) or not first.grid.cells:
         return {call: {birth.did: 0} for call, birth in births.items()}
     credit, wanted = first.shared(_credit), dict[Call, Birth]()
+    with suppress(KestrelError, TimeoutError):
+        async with asyncio.timeout(LIST_PATIENCE):
+            await own_scopes.learn({call: birth.did.scope for call, birth in births.items()})
     for call, birth in births.items():
         if credit[call.caller.id] > 0 and own_scopes.is_known_to_own(call, birth.did.scope):
             credit[call.caller.id] -= 1

@@ -1,7 +1,7 @@
 """Tells which names a caller may make, before they are claimed for good. Their cell judges that again."""
 
 import time
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 
 from kestrel.api.batching.merging import Merged
 from kestrel.api.call import Call
@@ -26,6 +26,14 @@ def _known(context: Context) -> dict[tuple[int, str], float]:
 
 def is_known_to_own(call: Call, scope: str) -> bool:
     return call.caller.admin or call.shared(_known).get((call.caller.id, scope), 0) > time.monotonic()
+
+
+async def learn(wanted: Mapping[Call, str]) -> None:
+    """For a list. Afterwards each caller that owns its scope `is_known_to_own` it."""
+    if unsure := {call: scope for call, scope in wanted.items() if not is_known_to_own(call, scope)}:
+        first, scopes, until = next(iter(unsure)), list(set(unsure.values())), time.monotonic() + REMEMBERED
+        owners = zip(await _OWNERS.each(first, scopes), scopes, strict=True)
+        first.shared(_known).update(((owner, scope), until) for owner, scope in owners if isinstance(owner, int))
 
 
 async def barred(call: Call, scopes: Iterable[str]) -> set[str]:

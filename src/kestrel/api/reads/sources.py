@@ -6,6 +6,7 @@ from collections import defaultdict
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
 from contextlib import suppress
 from functools import lru_cache, partial
+from itertools import chain
 from operator import attrgetter
 from random import random
 from typing import Generic, TypeVar
@@ -18,6 +19,7 @@ from kestrel.api.call import Call
 from kestrel.api.cells import name_cells
 from kestrel.api.cells.families import Families
 from kestrel.api.cells.name_cells import Cells
+from kestrel.api.reads import finding
 from kestrel.api.reads.cache_uses import CacheUses
 from kestrel.api.reads.read_notes import ReadNotes
 from kestrel.catalogue.copies import lookups
@@ -30,7 +32,7 @@ from kestrel.model.cells import home_of
 from kestrel.model.errors import KestrelError, ServiceUnavailable
 from kestrel.model.expressions import of_fair_length
 from kestrel.model.grid import Grid
-from kestrel.model.names import Did, path_stem
+from kestrel.model.names import Did, replica_path
 from kestrel.model.settings import API_URL_LIFE
 from kestrel.model.stores import Store
 from kestrel.net.clock import clock
@@ -67,6 +69,15 @@ class Source(Struct, gc=False):
     order: float
 
 
+Reply = tuple[Response, bytes]  # With `Chooser.read_of`.
+
+
+async def count_reads(call: Call, reads: list[bytes]) -> None:
+    """Before they are answered."""
+    if any(reads):
+        await asyncio.shield(call.shared(ReadNotes).note((one, call.caller.id) for one in reads if one))
+
+
 async def find(call: Call, names: Iterable[Did]) -> lookups.Found:
     """As in Rucio, unknown names are passed over. It is an error only if no name is known."""
     wanted = list(dict.fromkeys(names))
@@ -80,9 +91,9 @@ async def find(call: Call, names: Iterable[Did]) -> lookups.Found:
 
 
 async def answer_each(
-    sheaf: Sheaf[Body], name_in: Callable[[Body], Did | None], reply: Callable[[Call, Body, Grid, Listed], Response]
+    sheaf: Sheaf[Body], name_in: Callable[[Body], Did | None], reply: Callable[[Call, Body, Grid, Listed], Reply]
 ) -> None:
-    """Answers the calls that name one file, if that is in the first cell where `find` would seek it."""
+    """Answers the calls that name one file, if that is in the first cell where it is sought."""
     named = {call: name for call, body in sheaf.bodies.items() if (name := name_in(body))}
     if len(named) < len(sheaf.bodies):
         sheaf.hand_back(sheaf.bodies.keys() - named)
@@ -94,52 +105,67 @@ class _Seeking(Struct, Generic[Body]):
     sheaf: Sheaf[Body]
     first: Call  # It stands for all, in what they share.
     named: dict[Call, Did]
-    reply: Callable[[Call, Body, Grid, Listed], Response]
+    reply: Callable[[Call, Body, Grid, Listed], Reply]
 
-    def run(self) -> Awaitable[None]:
+    async def run(self) -> None:
         if not self.first.grid.cells:
-            return self._in_cell(self.named, 0)
-        hint, family = self.first.context.db.directory.hint, self.first.shared(Families).cell_of
-        return self._in_cells(
-            {call: family(did) if (at := hint(did)) is None else at for call, did in self.named.items()}
-        )
+            return await self._in_cell(self.named, 0)
+        waiting: dict[finding.Name, list[Call]] = defaultdict(list)
+        for call, did in self.named.items():
+            if did.scope.isprintable() and did.name.isprintable():  # Else it could fail a whole statement.
+                waiting[did.scope, did.name].append(call)
+            else:
+                self.sheaf.hand_back([call])
+        behind: dict[int, dict[Call, Did]] = defaultdict(dict)  # This process has an older grid of these cells.
+        db, sheaf = self.first.context.db, self.sheaf
+        with suppress(TimeoutError):
+            async with asyncio.timeout(finding.PATIENCE):
+                async for news in finding.news_of(self.first, list(waiting)):
+                    found: list[tuple[Call, Grid, Listed]] = []
+                    for cell, since, files in news.found:
+                        calls = [(call, file) for file in files for call in waiting.pop((file.scope, file.name), ())]
+                        if cell in db.grid.cells and since <= (grid := db.cell(cell).grid).version:
+                            found += [(call, grid, file) for call, file in calls]
+                        else:
+                            behind[cell].update((call, self.named[call]) for call, _ in calls)
+                    self._answer(found)
+                    for name in news.missed:
+                        sheaf.hand_back(waiting.pop(name, ()))
+                    for name, cell in news.late.items():  # They make room in the line that all cells share.
+                        sheaf.hand_back([call for call in waiting.get(name, ()) if not call.reaches(cell)])
+        sheaf.hand_back(chain(*waiting.values()))
+        if behind:
+            await side_by_side(self._on_a_guess(asked, at) for at, asked in behind.items() if at in db.grid.cells)
 
     async def _in_cell(self, asked: dict[Call, Did], cell: int) -> None:
         files, _ = await _BY_NAME.for_list(self.first, list(set(asked.values())), cell)
-        db, sheaf, reply = self.first.context.db, self.sheaf, self.reply
-        grid, found = db.cell(cell).grid, {(file.scope, file.name): file for file in files}
-        if grid.cells:
-            db.directory.note({name: cell for name in asked.values() if name in found})
-        for call, name in asked.items():
-            if file := found.get(name):
+        grid, found = self.first.context.db.cell(cell).grid, {(file.scope, file.name): file for file in files}
+        self._answer([(call, grid, found[name]) for call, name in asked.items() if name in found])
+
+    def _answer(self, found: list[tuple[Call, Grid, Listed]]) -> None:
+        sheaf, reply = self.sheaf, self.reply
+        answers, reads = {}, []
+        for call, grid, file in found:
+            if (body := sheaf.bodies.get(call)) is not None:
                 try:
-                    sheaf.answer(call, reply(call, sheaf.bodies[call], grid, file))
+                    response, read = reply(call, body, grid, file)
                 except KestrelError:
                     sheaf.hand_back([call])
-
-    async def _in_cells(self, cells: dict[Call, int | None]) -> None:
-        groups: dict[int | None, dict[Call, Did]] = defaultdict(dict)
-        for call, cell in cells.items():
-            if cell is None or (cell in call.grid.cells and call.reaches(cell)):
-                groups[cell][call] = self.named[call]
-            else:
-                self.sheaf.hand_back([call])
-        await side_by_side(
-            self._by_directory(asked) if at is None else self._on_a_guess(asked, at) for at, asked in groups.items()
-        )
+                    continue
+                if read:
+                    answers[call] = response
+                    reads.append((read, call.caller.id))
+                else:
+                    sheaf.answer(call, response)
+        if reads:
+            sheaf.answer_after(self.first.shared(ReadNotes).note(reads), answers)
 
     async def _on_a_guess(self, asked: dict[Call, Did], cell: int) -> None:
         with suppress(ServiceUnavailable, TimeoutError):
             async with asyncio.timeout(GUESS_PATIENCE):
-                await self._in_cell(asked, cell)
+                if cell in self.first.context.others or not cell:
+                    await self._in_cell(asked, cell)
         self.sheaf.hand_back(asked)
-
-    async def _by_directory(self, asked: dict[Call, Did]) -> None:
-        located = await name_cells.briefly(name_cells.locate(self.first, asked.values()))
-        for name, cell in located.items():
-            self.first.shared(Families).note(name, cell)
-        self.sheaf.hand_back(call for call, name in asked.items() if name not in located)
-        await self._in_cells({call: located[name] for call, name in asked.items() if name in located})
 
 
 async def _in_cell(call: Call, names: list[Did], cell: int) -> lookups.Found:
@@ -247,9 +273,18 @@ class Chooser(Struct):
             if self.wanted_too:
                 files = await at_their_cells(files, self._with_wanted)
             step = SIGNED_A_TURN if self.signed_for else FILES_A_TURN
-            for start in range(0, len(files), step):
-                yield self.choose(grid, files[start : start + step])
+            chosen = []
+            for start in range(0, len(files), FILES_A_TURN):
+                chosen += self.choose(grid, files[start : start + FILES_A_TURN])
                 await asyncio.sleep(0)
+            await count_reads(self.call, [self.read_of(*one) for one in chosen])
+            for start in range(0, len(chosen), step):
+                yield chosen[start : start + step]
+                await asyncio.sleep(0)
+
+    def read_of(self, file: Listed, chosen: list[Source]) -> bytes:
+        """The packed datasets for which that answer counts as a read."""
+        return file.datasets if chosen and (self.signed_for or not self.all_states) else b""
 
     async def _with_wanted(self, files: list[Listed], at: int) -> list[Listed]:
         return await self.call.read(partial(lookups.with_wanted, files=files), at=at)
@@ -260,9 +295,8 @@ class Chooser(Struct):
             self.all_states,
         )
         chosen, now = [], clock.of(grid.cell).now
-        reads = self.call.shared(ReadNotes).noted if self.signed_for or not all_states else None
         for file in files:
-            sources, stem = [], path_stem(file.scope, file.name, file.id)
+            sources = []
             for id_, state, incarnation, path in file.replicas:
                 if not (view := views[id_]):
                     continue
@@ -277,13 +311,11 @@ class Chooser(Struct):
                 if path:
                     url = url_of(store, path)
                 else:  # Our own paths need no escaping.
-                    path = stem + incarnation.to_bytes(8).hex()
+                    path = replica_path(file.scope, file.name, file.id, incarnation)
                     url = store.url + path
                 # Stores that are as good take turns at being first, which spreads the readers of a popular file.
                 sources.append(Source(store, state, path, url, rank + random()))
             sources.sort(key=_ORDER)
-            if sources and reads is not None:
-                reads[file.datasets] += 1
             chosen.append((file, sources))
         return chosen
 

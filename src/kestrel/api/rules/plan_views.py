@@ -32,6 +32,7 @@ class Placed(msgspec.Struct):
     at_most: bool = False  # The figures may count a file once for each of its datasets.
     notes: list[str] = []  # On what its copies would wait for, and on terms that no store matches.
     error: Failure | None = None
+    waits: bool = False  # For approval. A note says whose.
 
 
 async def counted_once(tx: Tx, plan: Plan, did: int, terms: Terms) -> Plan:

@@ -45,7 +45,7 @@ class RucioRule(Input, kw_only=True):
     meta: Any = None
 
     def terms(self) -> Terms:
-        refuse_options(self, "ask_approval", "split_container", "delay_injection")
+        refuse_options(self, "split_container", "delay_injection")
         return Terms(
             (Clause(self.copies, self.rse_expression),),
             self.grouping or Grouping.DATASET,
@@ -68,7 +68,15 @@ class RucioRule(Input, kw_only=True):
                 "State them in parts, or state one rule on a dataset."
             )
         account, terms, lifetime = await payer(call, self.account), self.terms(), lifetime_of(self.lifetime)
-        return [RuleRequest(did, account, terms, lifetime, actor=call.caller.person) for did in dids]
+        who, ask = call.caller.person, bool(self.ask_approval)
+        return [
+            RuleRequest(did, account, terms, lifetime, actor=who, asker=asker(call), ask_approval=ask) for did in dids
+        ]
+
+
+def asker(call: Call) -> str | None:
+    """See `RuleRequest.asker`."""
+    return None if call.caller.admin else call.caller.account
 
 
 async def payer(call: Call, account: str | None) -> int:

@@ -15,6 +15,7 @@ from kestrel.catalogue.db.read_ahead import read_ahead
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.people import accounts
 from kestrel.catalogue.policy import readings, rule_listings
+from kestrel.catalogue.policy.approvals import Waiting
 from kestrel.catalogue.policy.readings import Reading
 from kestrel.model.cells import home_of
 from kestrel.model.grid import Grid
@@ -118,6 +119,13 @@ async def listed(
 
     async for page in interleaved(call.context.db, described, lambda one: clock.to_wall(one[0].created_at), cells):
         yield [info for _, info in page]
+
+
+def of_waiting(grid: Grid, one: Waiting) -> RuleInfo:
+    """It has no end yet, since its lifetime counts from its approval."""
+    times = one.asked_at, one.asked_at
+    rule = Rule(0, one.uuid, one.subject, one.account, one.asked.terms, None, None, *times, None, None, None)
+    return _info(rule, Progress.of_waiting(one.excuse(grid)), grid, one.account_name, one.did, one.did_type)
 
 
 def _info(rule: Rule, now: Progress, grid: Grid, account: str, did: Did, did_type: str) -> RuleInfo:

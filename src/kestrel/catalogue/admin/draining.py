@@ -90,9 +90,9 @@ async def cancel(tx: Tx, name: str) -> None:
 
 
 async def doubt_deaths(tx: Tx) -> list[str]:
-    """For a restore, since a store may have come back after the backup. Returns what the operator should know."""
+    """For a catalogue that went back, since a store may have returned later. Returns what the operator should know."""
     return [
-        f"{name} is being drained, as in the backup, but no longer as dead. If it still is, repeat that with --dead."
+        f"{name} is still being drained, but no longer as dead. If it still is, repeat that with --dead."
         for name in sorted(tx.grid.stores[id_].name for id_ in await tx.column(SQL.doubt_deaths))
     ]
 

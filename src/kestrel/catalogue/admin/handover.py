@@ -63,7 +63,7 @@ async def parties(tx: Tx, leaver: str, heir: str) -> Parties:
     if leaver in (heir, ROOT):
         raise UnsupportedOperation(f"{leaver} cannot be handed over{' to itself' * (leaver == heir)}.")
     if known[heir].status != "active":
-        raise UnsupportedOperation(f"The heir {heir} is {known[heir].status}. Nothing was changed.")
+        raise UnsupportedOperation(f"The account {heir} is {known[heir].status}. Nothing was changed.")
     return Parties(known[leaver], known[heir])
 
 

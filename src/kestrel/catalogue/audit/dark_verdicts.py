@@ -20,7 +20,7 @@ from kestrel.model.audit import DarkState
 from kestrel.model.events import Event
 from kestrel.model.files import File, ReplicaState
 from kestrel.model.grid import Grid
-from kestrel.model.names import INCARNATION_SUFFIX, incarnation_of
+from kestrel.model.names import incarnation_of, own_name
 from kestrel.model.settings import AUDIT_GRACE, DELETE_TOKEN_LIFE, DELETION_PAUSED
 from kestrel.model.stores import Store
 from kestrel.model.tasks import Job, Queue
@@ -162,7 +162,7 @@ def _is_surely(original: Original, one: Sighting, grid: Grid, store: int, unsure
 
 def _has_name(original: Original, path: str, slash: str) -> bool:
     name = original.name[:200].replace("/", slash).rpartition("/")[2]
-    return INCARNATION_SUFFIX.sub("", path).rpartition("/")[2] == name
+    return (own.name if (own := own_name(path)) else path.rpartition("/")[2]) == name
 
 
 def _if_another(one: Sighting, dumped: datetime | None, now: datetime, grid: Grid) -> Change | None:

@@ -1,7 +1,7 @@
 -- name: older_writers
 -- Other checks write nothing, and are known by their lock.
 SELECT EXISTS (
-    SELECT FROM pg_stat_activity WHERE datname = current_database() AND usename = current_user AND xact_start < $1
+    SELECT FROM pg_stat_activity WHERE datname = current_database() AND (usename = current_user OR usename ~ '^kestrel_[0-9]+$') AND xact_start < $1
         AND pid <> ALL(ARRAY(SELECT pid FROM pg_locks WHERE locktype = 'advisory' AND classid = $2::int::oid AND objsubid = 2)))
     OR EXISTS (SELECT FROM pg_prepared_xacts WHERE database = current_database());  -- These do not say when they began.
 

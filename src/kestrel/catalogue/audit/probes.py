@@ -92,6 +92,14 @@ async def times_asked(tx: Tx, pairs: list[tuple[int, int]]) -> list[int]:
     return [row[0] for row in await tx.for_all(SQL.times_asked, pairs)]
 
 
+async def unanswered(tx: Tx, pairs: Iterable[tuple[int, int]]) -> dict[int, set[int]]:
+    """By file, those of the stores at which a look has been asked for, and none has ended since."""
+    found = defaultdict(set)
+    for file, store in await tx.for_all(SQL.unanswered, sorted(set(pairs))):
+        found[file].add(store)
+    return found
+
+
 async def dismiss(tx: Tx, looks: list[tuple[int, int, int]]) -> list[bool]:
     """Each is a file, a store, and `times_asked` from before the look. False if another look is needed."""
     rows = await tx.for_all(SQL.dismiss, sorted(looks))

@@ -29,6 +29,10 @@ WHERE (p.store, p.file) = (old.store, old.file) AND p.store = ANY($2) AND p.file
 SELECT coalesce((SELECT asked FROM probes p WHERE (p.store, p.file) = (each.store, each.file)), 0)
 FROM unnest($1::bigint[], $2::int[]) each (file, store);
 
+-- name: unanswered
+SELECT p.file, p.store FROM unnest($1::bigint[], $2::int[]) each (file, store),
+    LATERAL (SELECT file, store FROM probes WHERE (store, file) = (each.store, each.file) LIMIT 1) p;
+
 -- name: dismiss
 DELETE FROM probes p USING unnest($1::bigint[], $2::int[], $3::int[]) old (file, store, asked)
 WHERE (p.store, p.file, p.asked) = (old.store, old.file, old.asked) AND p.store = ANY($2) AND p.file = ANY($1)

@@ -9,5 +9,8 @@ FROM workers WHERE role = 'api' AND seen_at > (SELECT catalogue_now() - make_int
 SELECT cell, news, age FROM bulletins, LATERAL (SELECT (SELECT wall_clock()) - posted_at) since (age)
 WHERE age BETWEEN '0' AND make_interval(secs => $1);
 
+-- name: last
+SELECT news FROM bulletins WHERE cell = $1;
+
 -- name: note_led
 UPDATE workers SET led = $2 FROM set_config('synchronous_commit', 'off', true) WHERE id = $1;

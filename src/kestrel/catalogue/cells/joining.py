@@ -21,10 +21,11 @@ SQL = statements_beside(__file__)
 LAST_CELL = 4095  # A path's suffix has room for 15 hexadecimal digits of a file's id.
 
 
-async def join(db: Database, first: Cell, new: Cell) -> None:
+async def join(db: Database, first: Cell, new: Cell, *, founding: bool = False) -> None:
     """`db` is cell 0, and `first` is how other cells reach it, which counts only if it is not listed yet.
 
     `new` must be migrated. It is listed last, so nothing waits for it until it is whole. Any step may be repeated.
+    While `founding`, many join at once, and the other cells' stewards tell those of them all together.
     """
     if first.id or not 0 < new.id <= LAST_CELL:
         raise InvalidObject(f"The first cell has the number 0, and a new one a number from 1 to {LAST_CELL}.")
@@ -44,9 +45,11 @@ async def join(db: Database, first: Cell, new: Cell) -> None:
                 export = await copying.export(tx)
             await other.run(partial(_fill, first=listed.get(0, first), new=new, export=export), long=True)
         await following.catch_up(other, db, await db.read(following.revision))
+        await db.run(partial(_list, new=new))
+        if founding:
+            return await following.catch_up(other, db, await db.read(following.revision))
     finally:
         other.pool.close()
-    await db.run(partial(_list, new=new))
     await grid_changes.spread(db)
 
 

@@ -85,7 +85,7 @@ async def _one_page(db: Database, search: Search) -> Search:
     search, cell = search._replace(pages=search.pages + 1), db.grid.cell
     if search.next_id is not None:
         ids = max(search.next_id, cell << ID_BITS), (cell + 1) << ID_BITS
-        told, next_id = await _stray_names(db, *ids)
+        told, next_id = await stray_names(db, *ids)
         return search._replace(next_id=next_id, names=_with(search.names, told))
     assert search.last_path
     keys, last = await path_cells.astray(db, search.last_path)
@@ -97,7 +97,7 @@ def _with(outcome: Outcome, told: list[str]) -> Outcome:
     return Outcome(outcome.invariant, outcome.breaches + len(told), (outcome.samples + told)[:SAMPLES])
 
 
-async def _stray_names(db: Database, start: int, end: int) -> tuple[list[str], int | None]:
+async def stray_names(db: Database, start: int, end: int) -> tuple[list[str], int | None]:
     """A claim comes before its name and never changes, so no snapshot is needed. Also gives the next page's start."""
     cell, born = db.grid.cell, await db.read(lambda tx: tx.rows(SQL.born, start, end, NAMES_A_PAGE))
     holders = await db.insist(partial(db.directory.cells, claiming=False))

@@ -58,8 +58,15 @@ async def vouch(first: Database, close: Work[None]) -> Outcome:
     if (outcome := await _vouch_for(first, 0, close)).behind or outcome.awaited == 0:
         return outcome
     others = [cell.id for cell in first.grid.cells.values() if cell.id and cell.directory]
-    outcomes = await side_by_side(_vouch_for(first, cell, close, outcome.awaited) for cell in others)
-    return max([outcome, *outcomes], key=lambda one: (one.behind is not None, one.awaited is not None))
+    outcomes = await side_by_side(_vouch_for(first, cell, _leave_open, outcome.awaited) for cell in others)
+    if behind := next((one.behind for one in outcomes if one.behind), None):
+        # Only now, since each is also read for the others. Its restore finds any other that has gone back.
+        return await _vouch_for(first, behind.cell, close, outcome.awaited)
+    return max([outcome, *outcomes], key=lambda one: one.awaited is not None)
+
+
+async def _leave_open(tx: Tx) -> None:
+    """It is not vouched for, so it makes and denies no name meanwhile."""
 
 
 async def _vouch_for(first: Database, cell: int, close: Work[None], away: int | None = None) -> Outcome:

@@ -8,7 +8,9 @@ SELECT catalogue_clock(), * FROM look_at($1);
 SELECT loosen($1);
 
 -- name: set_states
-UPDATE dids SET state = new.state FROM unnest($1::bigint[], $2::did_state[]) new (id, state) WHERE dids.id = new.id;
+-- Nothing shows an erased file's GUID or MD5, which would be most of what is left of it.
+UPDATE dids SET state = new.state, guid = CASE WHEN new.state <> 'erased' THEN guid END, md5 = CASE WHEN new.state <> 'erased' THEN md5 END
+FROM unnest($1::bigint[], $2::did_state[]) new (id, state) WHERE dids.id = new.id;
 
 -- name: set_keepers
 UPDATE dids SET keeper = new.keeper FROM unnest($1::bigint[], $2::int[]) new (id, keeper) WHERE dids.id = new.id;
@@ -24,8 +26,7 @@ UPDATE write_offs w SET wanted = new.wanted FROM unnest($1::bigint[], $2::boolea
 
 -- name: free_paths
 -- A drain has forgotten them, and none was handed to deletion. The site may yet put the bytes back.
-DELETE FROM claimed_paths c USING unnest($1::bigint[], $2::int[], $3::text[]) gone (file, store, path)
-WHERE (c.key, c.store, c.file) = (md5(gone.path)::uuid, gone.store, gone.file);
+SELECT drop_claims(ARRAY(SELECT md5(unnest($3::text[]))::uuid), $2::int[], $1::bigint[]);
 
 -- name: note_returned
 INSERT INTO returned_files (file) SELECT unnest($1::bigint[]);
@@ -70,3 +71,7 @@ DELETE FROM file_states WHERE file = ANY($1::bigint[]);
 
 -- name: purging
 SELECT id FROM rules WHERE id = ANY($1::bigint[]) AND purge;
+
+-- name: drop_temporary
+DELETE FROM temporary_copies t USING unnest($1::bigint[], $2::int[]) used (file, store)
+WHERE (t.file, t.store) = (used.file, used.store) AND incarnation IS NOT NULL;

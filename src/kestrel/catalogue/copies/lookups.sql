@@ -1,7 +1,7 @@
 -- name: named
 SELECT wanted.n, d.kind, d.id, wanted.scope, wanted.name, d.bytes, d.adler32, d.md5, d.guid, d.replicas, f.paths, f.hidden, d.datasets
 FROM unnest($1::text[], $2::text[]) WITH ORDINALITY wanted (scope, name, n),
-    looked_up(wanted.scope, wanted.name) d, listing_of(d.id, d.noted) f;
+    looked_up(wanted.scope, wanted.name) d, listing_of(d.id, d.noted, wanted.scope, wanted.name) f;
 
 -- name: window
 -- The files beneath the collections $1 with ids from $2 to $3, each with the collections that hold it, and the next id

@@ -35,14 +35,14 @@ def key_of(store: int, path: str) -> Key:
     return Key(UUID(bytes=md5(path.encode(errors="replace"), usedforsecurity=False).digest()), store)
 
 
-def _shares(keys: Iterable[Key], directory: Sequence[int]) -> dict[int, list[Key]]:
+def shares_of(keys: Iterable[Key], directory: Sequence[int]) -> dict[int, list[Key]]:
     shares = defaultdict(list)
     for key in sorted(keys):
         shares[directory[key.path.int % len(directory)]].append(key)
     return dict(sorted(shares.items()))
 
 
-async def _at(tx: Tx, cell: int) -> Tx:
+async def at(tx: Tx, cell: int) -> Tx:
     if cell not in tx.grid.cells:
         raise Retry(f"cell {cell} has a claim on the path, and is not listed")
     return await tx.at(cell)
@@ -55,7 +55,7 @@ async def assign(tx: Tx, wishes: Mapping[Key, int]) -> dict[Key, int]:
         return cells
     for register, before in (await _hold(tx, wishes)).items():
         for cell, keys in _by_rival(before, wishes).items():
-            there = await _at(tx, cell or 0)
+            there = await at(tx, cell or 0)
             taken = await (_claimed_long_ago if cell is None else _claimed)(there, keys)
             cells |= dict.fromkeys(taken, there.grid.cell)
         written = {key: wishes[key] if cell is None else cell for key, cell in before.items()}
@@ -63,7 +63,7 @@ async def assign(tx: Tx, wishes: Mapping[Key, int]) -> dict[Key, int]:
         added = {(cells[key], key.store): key for key, cell in before.items() if cell is None}
         for (cell, _), key in sorted(added.items()):
             if cell not in (0, register.grid.cell):  # Those need no row, or go back with it.
-                await (await _at(tx, cell)).execute(SQL.note_newest, *key, register.grid.cell)
+                await (await at(tx, cell)).execute(SQL.note_newest, *key, register.grid.cell)
     return cells
 
 
@@ -73,8 +73,8 @@ async def _hold(tx: Tx, wishes: Mapping[Key, int]) -> dict[Tx, dict[Key, int | N
         return {}
     assert tx.crossing
     held = {}
-    for cell, keys in _shares(wishes, await tx.crossing.directory.cells(claiming=True)).items():
-        await require_vouched(register := await _at(tx, cell))
+    for cell, keys in shares_of(wishes, await tx.crossing.directory.cells(claiming=True)).items():
+        await require_vouched(register := await at(tx, cell))
         rows = await register.for_all(SQL.hold, [(*key, wishes[key]) for key in keys])
         held[register] = {Key(path, store): before for path, store, before in rows}
     return held
@@ -117,7 +117,7 @@ async def locate(db: Database, keys: Collection[Key]) -> dict[Key, int]:
             rows = await db.cell(cell).read(partial(_leads, keys=share))
             found.update((Key(path, store), home) for path, store, home in rows)
 
-        shares = _shares(keys, await db.insist(partial(db.directory.cells, claiming=False)))
+        shares = shares_of(keys, await db.insist(partial(db.directory.cells, claiming=False)))
         await side_by_side(map(ask, shares, shares.values()))
         await db.know_of(found.values())
     return found

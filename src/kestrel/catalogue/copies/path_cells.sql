@@ -19,19 +19,36 @@ INSERT INTO newest_paths (key, store, cell) VALUES ($1, $2, $3)
 ON CONFLICT (store, cell, key) DO UPDATE SET at = excluded.at;
 
 -- name: settled_claims
-SELECT key, store FROM unnest($1::uuid[], $2::int[]) asked (key, store) JOIN claimed_paths c USING (key, store)
-FOR SHARE OF c;
+SELECT key, store FROM share_claims($1::uuid[], $2::int[]);
 
 -- name: try_claims
--- Only an insert waits for a claim that is still prepared. It gives those that were free.
-WITH tried AS (
-    INSERT INTO claimed_paths AS c (key, store) SELECT * FROM unnest($1::uuid[], $2::int[])
-    ON CONFLICT (key, store) DO UPDATE SET file = c.file RETURNING key, store, xmax = 0 AS free)
-SELECT key, store FROM tried WHERE free;
+SELECT key, store FROM try_claims($1::uuid[], $2::int[]);
 
 -- name: drop_claims
-DELETE FROM claimed_paths c USING unnest($1::uuid[], $2::int[]) old (key, store)
-WHERE (c.key, c.store) = (old.key, old.store);
+SELECT drop_claims($1::uuid[], $2::int[]);
 
 -- name: claims_after
-SELECT key, store FROM claimed_paths WHERE (key, store) > ($1, $2) ORDER BY key, store LIMIT $3;
+SELECT key, store FROM page_of_claims($1, $2, $3);
+
+-- name: note_contents
+INSERT INTO path_cells SELECT key, store, -store FROM unnest($1::uuid[], $2::int[]) new (key, store)
+ON CONFLICT DO NOTHING RETURNING key, store;
+
+-- name: content_cells
+SELECT asked, ARRAY(SELECT cell FROM path_cells WHERE key = asked AND store < 0) FROM unnest($1::uuid[]) asked;
+
+-- name: unsettled
+-- The cell whose word this start awaits, and the prepared branches: of those in $1, or all.
+SELECT awaited, ARRAY(SELECT gid FROM pg_prepared_xacts WHERE database = current_database() AND coalesce(gid = ANY($1::text[]), true))
+FROM this_start;
+
+-- name: contents_after
+SELECT key, store, coalesce(c.bytes, f.bytes), coalesce(c.adler32, f.adler32)
+FROM page_of_claims($1, $2, $3) c
+LEFT JOIN did(CASE WHEN c.bytes IS NULL THEN c.file END) f ON true ORDER BY key, store;
+
+-- name: entered
+SELECT cell FROM entered_contents WHERE era = $1;
+
+-- name: note_entered
+INSERT INTO entered_contents VALUES ($1, $2) ON CONFLICT (cell) DO UPDATE SET era = $2;

@@ -13,7 +13,7 @@ from functools import partial
 from itertools import chain
 from typing import NamedTuple
 
-from kestrel.catalogue.copies import files, path_cells
+from kestrel.catalogue.copies import content_cells, files, path_cells
 from kestrel.catalogue.copies.path_cells import key_of
 from kestrel.catalogue.db.database import Database, side_by_side
 from kestrel.catalogue.db.statements import statements_beside
@@ -105,6 +105,11 @@ async def by_writer(tx: Tx, paths: Iterable[str]) -> dict[Tx, list[str]]:
     return {await tx.at(cell): own for cell, own in groups.items() if not cell or cell in tx.grid.cells}
 
 
+def writer_of(path: str) -> set[int]:
+    """The cell that its suffix names, if it has one."""
+    return set(_writing_cells([path]).values())
+
+
 async def alike(tx: Tx, paths: list[str]) -> list[list[File]]:
     """For each path, the files that may have its bytes under another name of the same storage."""
     ids = await tx.column(SQL.alike, paths)
@@ -159,7 +164,9 @@ async def claim(tx: Tx, store: int, claims: Collection[Claim]) -> dict[str, Stan
     standings: dict[str, Standing] = {}
     judges = await _judges(tx, store, claims)
     for there, own in judges.items():
-        won = {row[0] for row in await there.for_all(SQL.claim, sorted((store, *claim) for claim in own))}
+        rows = await there.for_all(SQL.claim, sorted((store, *claim) for claim in own))
+        await content_cells.note(there, ((size, adler32) for path, size, adler32 in rows if path is None))
+        won = {row[0] for row in rows}
         standings |= {claim.path: Standing.WON if claim.path in won else Standing.SPENT for claim in own}
     asked = defaultdict(list, await by_writer(tx, standings))
     for there, own in judges.items():

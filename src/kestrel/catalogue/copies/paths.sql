@@ -1,6 +1,6 @@
 -- name: claimants
-SELECT file FROM claimed_paths
-WHERE store = $1 AND key = ANY(ARRAY(SELECT md5(unnest($2::text[]))::uuid)) AND file IS NOT NULL;
+SELECT file FROM (SELECT array_agg(md5(path)::uuid) AS keys FROM unnest($2::text[]) path) asked, claims_on(keys)
+WHERE store = $1 AND file IS NOT NULL;
 
 -- name: reserved
 SELECT p.path FROM unnest($1::int[], $2::text[], $3::bigint[], $4::bigint[]) p (store, path, file, incarnation)
@@ -11,14 +11,17 @@ SELECT p.path, store, p.file FROM unnest($1::text[], $2::bigint[], $3::bigint[])
 JOIN replicas_of(p.file) r ON r.incarnation = p.incarnation;
 
 -- name: claim
+-- The paths that were won, and then their contents.
 WITH new AS (
     SELECT *, md5(path)::uuid AS key
     FROM unnest($1::int[], $2::text[], $3::bigint[]) new (store, path, file)),
 won AS (
     INSERT INTO claimed_paths (store, key, file, bytes, adler32, own_suffix)
     SELECT store, key, file, f.bytes, f.adler32, suffix_if_own(path, f.name) FROM new LEFT JOIN did(new.file) f ON true
-    ON CONFLICT DO NOTHING RETURNING key)
-SELECT path FROM new WHERE (key IN (SELECT key FROM won)) IS TRUE;
+    WHERE (key, store) NOT IN (SELECT key, store FROM packed_claims_on(ARRAY(SELECT key FROM new)))
+    ON CONFLICT DO NOTHING RETURNING key, bytes, adler32)
+SELECT path, NULL::bigint, NULL::bigint FROM new WHERE (key IN (SELECT key FROM won)) IS TRUE
+UNION ALL SELECT NULL, bytes, adler32 FROM won WHERE bytes IS NOT NULL AND adler32 IS NOT NULL;
 
 -- name: alike
 SELECT files_at_like_paths(path) FROM unnest($1::text[]) WITH ORDINALITY wanted (path, place) ORDER BY place;

@@ -91,8 +91,8 @@ async def free_at(tx: Tx, stores: list[int]) -> dict[int, int]:
 
 
 async def crowded(tx: Tx, stores: list[int]) -> set[int]:
-    """Those at which files are arriving in half of the slots, so that one more would be slow. Cells count alike."""
-    share, known = 2 * max(1, len(tx.grid.cells)), tx.grid.stores
+    """Those at which files are arriving in a quarter of the slots, so that more may be slow. Cells count alike."""
+    share, known = 4 * max(1, len(tx.grid.cells)), tx.grid.stores
     return {id_ for id_, arriving in await tx.rows(SQL.arriving, stores) if share * arriving >= known[id_].max_inbound}
 
 

@@ -16,7 +16,7 @@ from kestrel.catalogue.db.transaction import Tx
 from kestrel.decisions.stores.store_kinds import may_link_into
 from kestrel.model.files import DISCARDED, DidState, File, Replica
 from kestrel.model.grid import Grid
-from kestrel.model.names import INCARNATION_SUFFIX, incarnation_of, replica_path
+from kestrel.model.names import incarnation_of, own_name, replica_path
 from kestrel.model.stores import Store
 
 SQL = statements_beside(__file__)
@@ -54,8 +54,14 @@ def joined(of_cells: Sequence[Twins]) -> Twins:
     return Twins({place for one in of_cells for place in one.places}, all(one.whole for one in of_cells))
 
 
+def whereabouts(doomed: Doomed) -> tuple[tuple[int, int] | None, set[int]]:
+    """Its twins are in the cells that have adopted this content, or in these. With no content, they may be in any."""
+    known = doomed.adler32 is not None and unquote(doomed.path) == doomed.path
+    return (doomed.bytes, doomed.adler32 or 0) if known else None, paths.writer_of(doomed.path)
+
+
 async def expect_at(tx: Tx, store: int) -> None:
-    """Before the first registration there. From then on, each deletion near it asks every cell."""
+    """Before the first registration there. From then on, each deletion near it looks for links in other cells."""
     await tx.execute("UPDATE stores SET adopts = true WHERE id = $1 AND adopts IS NOT TRUE", store)
 
 
@@ -103,7 +109,7 @@ async def _in_use_for_its_content(tx: Tx, doomed: Doomed, path: str) -> set[str]
 
 
 def _suffix(path: str) -> str | None:
-    return found[0] if (found := INCARNATION_SUFFIX.search(path)) else None
+    return own.tag if (own := own_name(path)) else None
 
 
 def _places_like(file: File, doomed: Doomed, near: set[int]) -> set[tuple[int, str]]:

@@ -18,7 +18,8 @@ from kestrel.catalogue.db.transaction import Retry, Tx, side_by_side
 from kestrel.catalogue.db.verdicts import Branch, Verdict
 
 # No server sees a deadlock between cells, so no wait is long. And one cell is idle while the work is in another.
-CROSSING = "SET LOCAL lock_timeout = '{:.3f}s'; SET LOCAL idle_in_transaction_session_timeout = '20s'"
+CROSSING = "SET LOCAL lock_timeout = '{:.3f}s'; SET LOCAL idle_in_transaction_session_timeout = '{:d}s'"
+_IDLE_SECONDS = 20
 # Branches stay prepared for as long as a frozen process keeps the leader's transaction open.
 _DECIDING = "SET LOCAL idle_in_transaction_session_timeout = '3s'"
 # One by one, since setting the sequence could take it back behind a serial that is being drawn.
@@ -30,9 +31,14 @@ _WAKE = "SELECT set_config('synchronous_commit', 'off', true), pg_notify(queue, 
 
 class Crossing:
     def __init__(
-        self, leader: Tx, begin: Callable[[int, str], Awaitable[Tx]], directory: Directory, patience: float
+        self,
+        leader: Tx,
+        begin: Callable[[int, str], Awaitable[Tx]],
+        directory: Directory,
+        patience: float,
+        stretch: int,
     ) -> None:
-        self._limits = CROSSING.format(patience)
+        self._limits = CROSSING.format(patience, _IDLE_SECONDS * stretch)
         self.leader, self._begin, self.directory = leader, begin, directory
         self.others: dict[int, Tx] = {}
         self.subjects: set[int] = set()  # Its collections and calls: see `Database.finish_crossings`.
@@ -83,9 +89,8 @@ class Crossing:
         highest = max(serials.values())
         if any(serial >> 32 != highest >> 32 for serial in serials.values()):
             raise Retry("the grid has changed meanwhile")
-        for tx, serial in serials.items():
-            if serial < highest:
-                await tx.execute(_SKIP_SERIALS, highest - serial, highest)
+        behind = {tx: highest - serial for tx, serial in serials.items() if serial < highest}
+        await side_by_side(tx.execute(_SKIP_SERIALS, gap, highest) for tx, gap in behind.items())
 
     async def _prepare(self, cell: int) -> None:
         tx = self.others[cell]

@@ -14,7 +14,7 @@ import msgspec
 
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Away, Retry, Tx, side_by_side
-from kestrel.model.funds import Balance, Fund, Key, Uncounted
+from kestrel.model.funds import Balance, Claim, Fund, Key, Uncounted
 
 SQL = statements_beside(__file__)
 
@@ -49,21 +49,28 @@ async def cover(tx: Tx, *, rather_ahead: bool = False) -> None:
     """
     assert tx.crossing
     keys, short = set[Key](), set[int]()
-    for member in tx.crossing.members:
+
+    async def find_lack(member: Tx) -> None:
         await member.flush()
         grown = member.spending.grown()
         if grown and (lacking := await member.rows(SQL.lacking, grown, member.spending.claimed())):
             keys.update(map(tuple, lacking))
             short.add(member.grid.cell)
+
+    async def tight(member: Tx) -> list[int]:
+        grown = member.spending.grown()
+        return await member.column(SQL.tight, grown, [one["payer"] for one in grown]) if grown else []
+
+    await side_by_side(map(find_lack, tx.crossing.members))
     if not keys:
         return
-    payers = {payer for payer, _ in keys}
-    for member in tx.crossing.members:
-        if grown := member.spending.grown():
-            payers.update(await member.column(SQL.tight, grown, [one["payer"] for one in grown]))
+    payers = {payer for payer, _ in keys}.union(*await side_by_side(map(tight, tx.crossing.members)))
     claimers = {fund: one for one in tx.crossing.members for fund in one.spending.claimed()}
     claimed = {fund.key: fund for fund in claimers}
     funds = [claimed.get(fund.key, fund) for fund in await present(tx, keys)]
+    claims = {one: claimers[one].spending.claims[one] for one in funds if one in claimers and one.payer > 0}
+    if beyond := await _seen_beyond(tx, {one: claims[one] for one in claims if one.payer not in tx.crossing.counted}):
+        raise Uncounted(*beyond)
     if rather_ahead and tx.grid.cell and len(tx.crossing.members) == 1:
         needs = await balances(tx, funds)
         if unused(needs.values()) is not None:
@@ -82,6 +89,25 @@ async def cover(tx: Tx, *, rather_ahead: bool = False) -> None:
         await _lend_anew(everywhere)
         for member in tx.crossing.members:  # They have been judged, under locks that last until the commit.
             member.spending.claims = {one: claim for one, claim in member.spending.claims.items() if one not in wanting}
+
+
+async def _seen_beyond(tx: Tx, claims: Mapping[Fund, Claim]) -> set[int]:
+    """The accounts whose limits the work would pass, by a look without locks. So a refusal holds up nobody.
+
+    This refuses nothing: the work is planned again on their use in all cells, and borrows if it fits after all.
+    """
+    assert tx.crossing
+    if not claims:
+        return set()
+    ask = partial(balances, funds=list(claims))
+    near = {member.grid.cell: await ask(member) for member in tx.crossing.members}
+    try:
+        near[0] = near.get(0) or await tx.glance(0, ask)
+    except Away:
+        return set()
+    doubtful = [fund for fund in claims if (left := unused(own[fund] for own in near.values())) is None or left < 0]
+    seen = await tx.in_each(partial(balances, funds=doubtful)) if doubtful else {}
+    return {fund.payer for fund in doubtful if not _fits(fund, claims[fund], [own[fund] for own in seen.values()])}
 
 
 async def lend_ahead(tx: Tx, cell: int, needs: Mapping[Fund, Balance]) -> None:
@@ -246,10 +272,15 @@ async def _lenders(tx: Tx, wanting: Balances) -> set[int]:
 
 def _holds(fund: Fund, claimer: Tx, held: Mapping[Tx, Balance]) -> bool:
     claim = claimer.spending.claims[fund]
-    drawn, locked = sum(one.drawn for one in held.values()), sum(one.locked for one in held.values())
-    if fund.whole is None or (locked <= fund.whole and drawn <= fund.whole + claim.excess):
+    if _fits(fund, claim, held.values()):
         return True
+    drawn = sum(one.drawn for one in held.values())
     return claim.others_had is not None and drawn - held[claimer].drawn <= claim.others_had
+
+
+def _fits(fund: Fund, claim: Claim, held: Collection[Balance]) -> bool:
+    drawn, locked = sum(one.drawn for one in held), sum(one.locked for one in held)
+    return fund.whole is None or (locked <= fund.whole and drawn <= fund.whole + claim.excess)
 
 
 async def _lend_anew(everywhere: Balances) -> None:

@@ -21,7 +21,7 @@ from kestrel.catalogue.db import allowances, changed_stores, last_commits, own_s
 from kestrel.catalogue.db.across import Crossing
 from kestrel.catalogue.db.connections import BORROWER, SESSION, Pool, Silenced, for_everyone
 from kestrel.catalogue.db.directory import Directory
-from kestrel.catalogue.db.fences import FENCE, require_replicated
+from kestrel.catalogue.db.fences import FENCE, FENCE_IF_REPLICATED, require_replicated
 from kestrel.catalogue.db.primary import servers_in
 from kestrel.catalogue.db.right_of_way import INSISTS_FOR, YIELDS_AFTER, RightOfWay
 from kestrel.catalogue.db.standbys import Declined, Standbys
@@ -62,7 +62,8 @@ UNPINNED = """SET transaction_timeout = 0; BEGIN {}; SET LOCAL idle_in_transacti
     SET LOCAL enable_hashjoin = on; SET LOCAL enable_mergejoin = on; SET LOCAL enable_bitmapscan = on"""
 UNTIMED = "SET transaction_timeout = 0; BEGIN"
 # The server's timer takes a new limit only if it has been stopped.
-STRETCHED = "BEGIN; SET LOCAL transaction_timeout = 0; SET LOCAL transaction_timeout = '{:d}s'"
+STRETCHED = """BEGIN; SET LOCAL transaction_timeout = 0; SET LOCAL transaction_timeout = '{:d}s';
+    SET LOCAL idle_in_transaction_session_timeout = '{:d}s'"""
 CONFLICTS = (Retry, asyncpg.DeadlockDetectedError, asyncpg.SerializationError, asyncpg.LockNotAvailableError)
 # The SQLSTATE 09000, with which a cell refuses to commit a change that other cells have yet to be sent.
 UNSENT = asyncpg.TriggeredActionError
@@ -88,21 +89,22 @@ class _Hindsight:
 
 class _Reading(Tx):
     fenced = False  # By its latest statement.
+    fence = FENCE
 
     async def rows(self, statement: str, *arguments: object) -> list[asyncpg.Record]:
         self.fenced = False
         return await super().rows(statement, *arguments)
 
     async def last_rows(self, statement: str, *arguments: object) -> list[asyncpg.Record]:
-        rows = await self.rows(_with_fence(statement, len(arguments)), *arguments, self.grid.version)
+        rows = await self.rows(_with_fence(statement, len(arguments), self.fence), *arguments, self.grid.version)
         self.fenced = bool(rows)
         return rows  # If there are none because the grid has changed, the whole read is repeated.
 
 
 @cache
-def _with_fence(statement: str, parameters: int) -> str:
+def _with_fence(statement: str, parameters: int, fence: str) -> str:
     """It gives rows only if it commits the fence, and if one more parameter is the grid's version."""
-    current = f"{FENCE} FROM grid_version WHERE version = ${parameters + 1}"
+    current = f"{fence} FROM grid_version WHERE version = ${parameters + 1}"
     return (
         f"SELECT * FROM ({statement.strip().removesuffix(';')}) answer WHERE (SELECT f IS NOT NULL FROM ({current}) f)"
     )
@@ -141,7 +143,7 @@ class Database:
             self._cells.setdefault(self.grid.cell, self)
             self._cells[number] = other = self.beside(self.grid.cells[number])
             other.pool.on_estranged, other.send, other._cells = self.pool.on_estranged, self.send, self._cells
-            other.serves_callers = self.serves_callers
+            other.serves_callers, other.pool.seldom_used = self.serves_callers, bool(number) and self.name != "api"
             other.grid, other.pool.listed, other.pool.visiting = self.grid.lent_to(number), True, True
         return self._cells[number]
 
@@ -237,7 +239,7 @@ class Database:
     async def run(self, work: Work[T], *, actor: str | None = None, long: bool = False, stretch: int = 1) -> T:
         """Runs `work` in a transaction, again if need be, so it must do nothing but talk to the catalogue.
 
-        A KestrelError rolls it back. `long` lifts the time limit and the pinned plans. `stretch` multiplies the limit.
+        A KestrelError rolls it back. `long` lifts the time limit and the pinned plans. `stretch` multiplies the limits.
         """
         needs = _Hindsight(stretch)
 
@@ -253,8 +255,13 @@ class Database:
         """Runs statements that change nothing, each on its own snapshot, and then the fence."""
         return await self._persist(lambda: self._read(work))
 
-    async def look_up(self, work: Work[T]) -> T:
-        """Like `read`, but goes on through a failover. The work takes no lock, and may run twice at once."""
+    async def look_up(self, work: Work[T], *, probing: bool = False) -> T:
+        """Like `read`, but goes on through a failover. The work takes no lock, and may run twice at once.
+
+        Unless it is `probing` whether the catalogue can commit, it waits for no disk of a server that has no rival.
+        """
+        if not (self._standbys or probing):
+            return await self._persist(lambda: self._read(work, FENCE_IF_REPLICATED))
 
         async def at_standby(connection: asyncpg.Connection) -> T:
             await self._begin(connection, "")
@@ -416,7 +423,7 @@ class Database:
                 async with AsyncExitStack() if tx.grid.cells else nullcontext() as others:
                     if others is not None:
                         join = partial(self._join, others, actor, opening, untimed, deadline, [connection])
-                        crossing = Crossing(tx, join, self.directory, needs.patience)
+                        crossing = Crossing(tx, join, self.directory, needs.patience, needs.stretch)
                         crossing.counted, crossing.untimed, began = needs.counted, untimed, time.monotonic()
                     try:
                         outcome = await work(tx)
@@ -547,9 +554,10 @@ class Database:
                     ) from error
                 await asyncio.sleep(0.2)
 
-    async def _read(self, work: Work[T]) -> T | Exception:
+    async def _read(self, work: Work[T], fence: str = FENCE) -> T | Exception:
         async with self.pool.borrow(DEADLINE, repeatable=lambda: True, patient=False) as connection:
             tx = _Reading(connection, self.grid, self.name, self.glance)
+            tx.fence = fence
             outcome: T | Exception
             try:
                 outcome = await work(tx)
@@ -562,7 +570,7 @@ class Database:
                     raise
                 outcome = Retry()
             if tx.fenced or await self._is_current(connection, "EXECUTE fence", tx.grid):
-                self._fences += 1
+                self._fences += not tx.fenced or tx.fence is FENCE
                 return outcome
             await self._load_grid(connection, tx.grid)
             return Retry("the stores or settings keep changing")
@@ -596,7 +604,11 @@ def not_answering(cell: int) -> ServiceUnavailable:
 
 
 def _timed(stretch: int) -> str:
-    return STRETCHED.format(stretch * int(SESSION["transaction_timeout"].removesuffix("s"))) if stretch > 1 else "BEGIN"
+    """The computing between two statements grows with the size too."""
+    if stretch == 1:
+        return "BEGIN"
+    usual = SESSION["transaction_timeout"], SESSION["idle_in_transaction_session_timeout"]
+    return STRETCHED.format(*(stretch * int(limit.removesuffix("s")) for limit in usual))
 
 
 async def _nothing(tx: Tx) -> None:

@@ -6,7 +6,7 @@ from collections.abc import Awaitable, Callable, Iterable, Mapping
 from typing import Any, TypeVar
 
 from kestrel.catalogue.db.connections import for_everyone
-from kestrel.catalogue.db.fences import FENCE
+from kestrel.catalogue.db.fences import FENCE, FENCE_IF_REPLICATED
 from kestrel.catalogue.db.transaction import Away, Tx, side_by_side
 from kestrel.catalogue.db.verdicts import Reach
 from kestrel.model.directory import Name, holder_of, key_of
@@ -20,6 +20,8 @@ N = TypeVar("N", bound=Name)
 A_STATEMENT = 5000  # Names.
 MOST_HINTS = 100_000
 DEADLINE = 2.0  # Seconds. Less than a transaction that waits for the answer may be idle.
+# For hints, which need neither the fence nor the word that the directory is whole.
+LIKELY = "SELECT cell FROM unnest($1::bigint[]) WITH ORDINALITY asked (key, n), claimed_cell(key) ORDER BY n"
 
 
 class Unvouched(Away):
@@ -148,15 +150,18 @@ class Directory:
         """For a call that claims nothing."""
         statement = f"SELECT {call}, origin, awaited FROM this_start"
         found, origin, awaited = await self._either(cell)(
-            lambda: self._fenced(cell, call, *arguments), lambda connection: connection.fetchrow(statement, *arguments)
+            lambda: self._fenced(cell, call, *arguments, fence=FENCE_IF_REPLICATED),
+            lambda connection: connection.fetchrow(statement, *arguments),
         )
         return found, origin, awaited
 
-    async def _fenced(self, cell: int, call: str, *arguments: object) -> tuple[Any, str, int | None]:
+    async def _fenced(
+        self, cell: int, call: str, *arguments: object, fence: str = FENCE
+    ) -> tuple[Any, str, int | None]:
         """Also gives `this_start`, as it was before the call."""
         try:
             async with asyncio.timeout(DEADLINE), self._reach(cell) as connection:
-                [row] = await connection.fetch(f"SELECT {call}, origin, awaited, ({FENCE}) FROM this_start", *arguments)
+                [row] = await connection.fetch(f"SELECT {call}, origin, awaited, ({fence}) FROM this_start", *arguments)
                 return row[0], row[1], row[2]
         except (ConnectionError, TimeoutError) as error:
             raise Away(cell) from error

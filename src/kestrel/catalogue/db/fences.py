@@ -3,6 +3,9 @@
 import asyncpg
 
 FENCE = "SELECT pg_logical_emit_message(true, 'f', '')"
+# A commit that waits for no standby shows only that the disk works. An operator's own may fail over in any way.
+FENCE_IF_REPLICATED = """SELECT CASE WHEN current_setting('synchronous_standby_names') <> ''
+    OR EXISTS (SELECT FROM own_server) THEN pg_logical_emit_message(true, 'f', '') ELSE '0/0' END"""
 
 
 def drop_if_unreplicated(connection: object, message: asyncpg.PostgresLogMessage) -> None:

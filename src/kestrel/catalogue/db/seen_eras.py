@@ -15,6 +15,11 @@ def keep_in(folder: Path | None) -> None:
     _folder = folder
 
 
+def beside(name: str) -> Path | None:
+    """Another place in the machine's folder."""
+    return _folder and _folder.with_name(name)
+
+
 def latest(system: str) -> int:
     records = _folder.glob(f"{system}.*") if _folder else ()
     return max((int(record.suffix[1:]) for record in records if record.suffix[1:].isdecimal()), default=0)

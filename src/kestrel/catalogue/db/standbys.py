@@ -8,6 +8,7 @@ import math
 import time
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
+from contextvars import Context
 from typing import Any, TypeVar
 from urllib.parse import urlsplit
 
@@ -27,6 +28,7 @@ _DEADLINE = 1.0
 _RESTS = 0.01  # A replay that stands for so long may be at the beginning of a record.
 _AGAIN, _LONGEST_PAUSE = 0.01, 0.2
 _LINGERS = 5.0
+_REHEARSED_EVERY, _BUSY = 2.0, 40  # If so many batches of look-ups have come in that time.
 _SAYS = f"SELECT {marks.RUN}, {ERA}, NOT pg_is_in_recovery(), {marks.READ}"
 _REPLAYED = """SELECT (pg_last_wal_receive_lsn() - '0/0')::bigint, (pg_last_wal_replay_lsn() - '0/0')::bigint
     WHERE pg_is_in_recovery()"""
@@ -91,11 +93,13 @@ class Standbys:
         self._detour: asyncio.Task[None] | None = None  # It ends when the primary answers again.
         self._left: set[asyncio.Future[Any]] = set()
         self.answered_at = -math.inf
+        self._look_ups, self._counted_from = 0, time.monotonic()
 
     async def either(
         self, at_primary: Callable[[], Awaitable[T]], work: Callable[[asyncpg.Connection], Awaitable[T]]
     ) -> T:
         """What the primary says, or if that is silent, what `work` reads at a standby."""
+        self._rehearse_if_due(work)
         first = None if self._detour else asyncio.ensure_future(at_primary())
         try:
             fences, pause = -1, _AGAIN
@@ -107,6 +111,7 @@ class Standbys:
                 racing = [second, first] if first and not first.done() else [second]
                 await asyncio.wait(racing, return_when=asyncio.FIRST_COMPLETED)
                 if second.done() and not isinstance(second.exception(), _TROUBLE):
+                    self.answered_at = time.monotonic()
                     return second.result()
                 first, pause = first or asyncio.ensure_future(at_primary()), min(2 * pause, _LONGEST_PAUSE)
                 await (asyncio.sleep(pause) if _found_it_away(first) else asyncio.wait([first], timeout=pause))
@@ -126,6 +131,22 @@ class Standbys:
         self._left.add(work)
         work.add_done_callback(self._left.discard)
         work.add_done_callback(lambda done: done.cancelled() or done.exception())
+
+    def _rehearse_if_due(self, work: Callable[[asyncpg.Connection], Awaitable[Any]]) -> None:
+        """A busy process keeps connections to both, with their plans made. Its look-ups would pile up behind that."""
+        self._look_ups += 1
+        if (now := time.monotonic()) > self._counted_from + _REHEARSED_EVERY:
+            if self._look_ups >= _BUSY and not self._detour:
+                self._leave(asyncio.create_task(self._rehearse(work), context=Context()))
+            self._look_ups, self._counted_from = 0, now
+
+    async def _rehearse(self, work: Callable[[asyncpg.Connection], Awaitable[Any]]) -> None:
+        try:
+            await self._read(work)
+        finally:
+            for node in self._nodes if not self._detour else ():
+                if node not in (self._pair or ()):
+                    node.pool.drop_idle()
 
     async def _take_detour(self) -> None:
         try:
@@ -155,7 +176,6 @@ class Standbys:
             except _TROUBLE:
                 self._pair = None
                 raise
-        self.answered_at = time.monotonic()
         return result
 
     async def _find_pair(self) -> tuple[_Node, _Node]:

@@ -17,7 +17,8 @@ _KEEP = """SELECT keep_time(), counted + time_counted(wall_clock() - reading), g
     extract(epoch FROM wall_clock())::float8 FROM clock"""
 # PostgreSQL ends a deadlock, a long wait or a frozen caller's transaction at a time of day, which is now far off.
 _END_TIMELESS = """SELECT pg_terminate_backend(pid) FROM pg_stat_activity
-    WHERE (datname, usename) = (current_database(), session_user) AND split_part(application_name, '@', 1) = ANY($1)
+    WHERE datname = current_database() AND (usename = current_user OR usename ~ '^kestrel_[0-9]+$')
+        AND split_part(application_name, '@', 1) = ANY($1)
         AND xact_start > wall_clock() + interval '1 s' AND wait_event_type IN ('Lock', 'Client')"""
 # It is the total, so a gain that several processes see counts once.
 _REPORT = """UPDATE clock SET gained = $1 FROM set_config('synchronous_commit', 'off', true)

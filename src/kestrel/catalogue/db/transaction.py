@@ -69,9 +69,12 @@ class Gate(IntEnum):
     REGROUPING = 290  # This and the next two: see `regrouping`.
     TOTALLING = 291
     TURNSTILE = 292
+    RECALL_LINE = 520
     STORE_FILES = 62
+    CAMPAIGNS = 580  # One for the whole cell, so that no campaign misses an exception or an undo.
     CHECK = 63
     PACKING = 64  # See `schema/packer.sql`.
+    SIZES = 65
     WEBHOOKS = 86
     METADATA = 140
     METADATA_BLOCK = 141

@@ -70,7 +70,7 @@ async def erase(tx: Tx, did: Did, author: Author, request: UUID | None = None) -
     entry.check_author(author)
     if request is None or await tx.value(SQL.note_request, request):
         await recording.step_back(tx, [entry.id], even_if_begun=True)
-        await _schedule(tx, entry, author, Cause.ERASE, timedelta(0))
+        await schedule(tx, entry, author, Cause.ERASE, timedelta(0))
         await recording.drop_repeated(tx, [entry.id])
         if not tx.grid[DELETION_PAUSED]:
             await begin(tx, (await orders.of(tx, [entry.id])).items())
@@ -86,11 +86,14 @@ async def set_lifetime(tx: Tx, entry: Entry, lifetime: timedelta | None, author:
     rules.check_lifetime(lifetime)
     await _undo(tx, entry, author)
     if lifetime is not None:
-        await _schedule(tx, entry, author, Cause.LIFETIME, lifetime)
+        await schedule(tx, entry, author, Cause.LIFETIME, lifetime)
 
 
-async def _schedule(tx: Tx, entry: Entry, author: Author, cause: Cause, delay: timedelta) -> None:
-    due = await tx.value(SQL.schedule, entry.id, _owner(entry, author), author.account, author.person, cause, delay)
+async def schedule(tx: Tx, entry: Entry, author: Author, cause: Cause, delay: timedelta) -> datetime:
+    """For a DID that has no order, or whose order has stepped back. Returns when it begins."""
+    due: datetime | None = await tx.value(
+        SQL.schedule, entry.id, _owner(entry, author), author.account, author.person, cause, delay
+    )
     if due is None or entry.did not in await dids.find_part(tx, [entry.did]):
         raise Retry("it was erased, or given another order, meanwhile")
     tx.events.append(
@@ -98,6 +101,7 @@ async def _schedule(tx: Tx, entry: Entry, author: Author, cause: Cause, delay: t
             "erasure.asked", entry.id, detail=f"begins {tx.grid.timeline.to_wall(due):%F %T} UTC", actor=author.person
         )
     )
+    return due
 
 
 async def take(tx: Tx, ids: Collection[int]) -> list[int]:

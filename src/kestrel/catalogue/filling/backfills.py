@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.filling import early_writes
-from kestrel.catalogue.names import metadata_blocks
+from kestrel.catalogue.names import metadata_blocks, sizes
 from kestrel.catalogue.policy import recounting, rule_search
 
 
@@ -22,5 +22,6 @@ ALL = {
     "charges for waiting copies": Backfill("file", recounting.queue_uncounted),
     "packing metadata": Backfill("did", metadata_blocks.pack_between, rows=8000),
     "packing the records of imports": Backfill("did", metadata_blocks.pack_between, rows=1000),
+    sizes.FILL: Backfill("id", sizes.note_between),
     rule_search.SCOPES: Backfill("id", rule_search.note_scopes, rows=10_000),
 }

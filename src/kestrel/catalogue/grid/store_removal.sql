@@ -1,6 +1,6 @@
 -- name: older_transactions
 SELECT EXISTS (SELECT FROM pg_stat_activity
-               WHERE datname = current_database() AND usename = current_user AND xact_start < $1
+               WHERE datname = current_database() AND (usename = current_user OR usename ~ '^kestrel_[0-9]+$') AND xact_start < $1
                    AND pid NOT IN (SELECT pid FROM pg_stat_progress_create_index WHERE command LIKE '%CONCURRENTLY')
                    AND backend_type <> 'parallel worker')
     OR EXISTS (SELECT FROM pg_prepared_xacts WHERE database = current_database());  -- These do not say when they began.
@@ -42,7 +42,7 @@ promised AS (DELETE FROM early_paths WHERE store = $1),
 moved AS (DELETE FROM rebalanced WHERE store = $1),
 loose AS (DELETE FROM loose_paths WHERE store = $1),
 unfit AS (DELETE FROM misfits WHERE store = $1),
-claimed AS (DELETE FROM claimed_paths WHERE store = $1 AND store > 0),
+claimed AS (DELETE FROM loose_claims WHERE store = $1 AND store > 0),
 led_to AS (DELETE FROM path_cells WHERE store = $1 AND store > 0),
 newest AS (DELETE FROM newest_paths WHERE store = $1),
 chores AS (DELETE FROM audit_chores WHERE store = $1),

@@ -107,7 +107,8 @@ async def register(
     grantees = {one.upload.author.account for one in checked if one.upload.by_grant}
     granted = {account: await registrars.scopes_at(tx, account, store) for account in grantees}
     known = await uploads.known_names(tx, (one.upload.did for one in checked))
-    created = await uploads.register(tx, {one.upload.did: one.upload for one in checked if one.upload.did not in known})
+    new = {one.upload.did: one.upload for one in reversed(checked) if one.upload.did not in known}
+    created, guids = await uploads.register(tx, new), uploads.LateGuids(known)
     stated = (one.upload.did for one in checked if one.upload.md5 and not one.checks_md5(store, tx.grid))
     md5s.note_unchecked(tx, {created[did].id for did in stated if did in created})
     writers: dict[str, paths.Writer] = {}
@@ -138,7 +139,7 @@ async def register(
                 else:
                     dids.check_scope(owners, upload.did.scope, upload.author)
                 file = created.get(upload.did) or uploads.existing(held, upload.did, known[upload.did])
-                uploads.check_same(file, upload, known[upload.did].md5 if upload.did in known else None)
+                uploads.check_same(file, upload, known.get(upload.did) or new[upload.did])
                 _check(tx, file, upload, datasets)
                 if path in writers and writers[path].file != file.id:
                     raise Duplicate(f"{path} ends like a replica of another file, and may be its bytes. Rename it.")
@@ -162,6 +163,8 @@ async def register(
         outcomes |= await _admit(tx, store, checked, fit)
         added: dict[int, list[int]] = defaultdict(list)
         for index, file in fit.items():
+            if isinstance(outcomes[index], bool):
+                guids.note(checked[index].upload)
             name = checked[index].upload.dataset
             if name and isinstance(outcomes[index], bool) and datasets[name].id not in file.datasets:
                 file.datasets |= {datasets[name].id}
@@ -170,6 +173,7 @@ async def register(
         for file in created.values():
             if not file.replicas:
                 ending.abandon_if_hopeless(file)
+    await guids.give(tx)
     confirmed = ((checked[index].upload, fit[index].id) for index in fit if isinstance(outcomes[index], bool))
     again = {id_ for upload, id_ in confirmed if done.add(upload.numbered, id_) and upload.afresh} - held.new
     windows.note_wanted(tx, again)

@@ -1,12 +1,14 @@
 """The decision to delete a replica. It is committed and fenced before any DELETE is sent."""
 
+from kestrel.catalogue.audit import probes
 from kestrel.catalogue.copies import files
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.erasure import orders
 from kestrel.catalogue.grid import hearing
-from kestrel.catalogue.lifecycle import replicas, reports
+from kestrel.catalogue.lifecycle import replicas, reports, temporary
 from kestrel.catalogue.lifecycle.replicas import Scratch
 from kestrel.catalogue.policy import former_locks, pending
+from kestrel.catalogue.queues import tasks
 from kestrel.decisions.deletion.dooming import Intent, Unvouched, Wants, Warrant, changed, doom
 from kestrel.decisions.deletion.sparing import stuck_rules, waiting_rules
 from kestrel.model.files import File, Replica
@@ -62,7 +64,12 @@ async def _doom(tx: Tx, held: files.Held, intents: list[Intent]) -> list[Warrant
     unmet = {id_: waiting[id_] | stuck[id_] for id_ in waiting}
     leaving = await former_locks.still_needed(tx, unmet) if any(back for *_, back in rules) else {}
     kept = await orders.kept_for_undo(tx, ((held[i.file.id], i.replica.store) for i in intents if i.file.id in held))
-    reported = await reports.last_reported(tx, {intent.file.id for intent in intents if intent.earlier})
+    earlier = [intent for intent in intents if intent.earlier]
+    reported = await reports.last_reported(tx, {intent.file.id for intent in earlier})
+    doubted = await probes.unanswered(tx, ((i.file.id, one.store) for i in earlier for one in i.witnesses))
+    read = ((i.file.id, i.replica.store, one.read_at) for i in earlier for one in i.witnesses if one.read_at)
+    queued = await tasks.deletions_since(tx, read)
+    wanted = {*awaited, *kept, *leaving, *reported, *doubted, *queued}
     wants = {
         id_: Wants(
             id_ in awaited,
@@ -72,9 +79,15 @@ async def _doom(tx: Tx, held: files.Held, intents: list[Intent]) -> list[Warrant
             leaving.get(id_, frozenset()),
             tuple(clauses.get(rule, ()) for rule in waiting[id_]),
             reported.get(id_, {}),
+            doubted.get(id_, ()),
+            queued.get(id_, {}),
         )
-        if unmet[id_] or id_ in awaited or id_ in kept or id_ in leaving or id_ in reported
+        if unmet[id_] or id_ in wanted
         else _UNWANTED
         for id_ in waiting
     }
+    copies = [(intent.file.id, intent.replica.incarnation) for intent in intents if intent.on_recall]
+    for (id_, copy), witness in zip(copies, await temporary.witnesses(tx, copies), strict=True):
+        if id_ in wants:
+            wants[id_] = wants[id_]._replace(recalled=wants[id_].recalled | {(copy, witness)})
     return doom(tx.grid, held, intents, wants)

@@ -7,9 +7,11 @@ Invariant: such bytes go only once a saved file has the same, on their writer's 
 
 from collections.abc import Collection, Iterable, Mapping
 from datetime import datetime, timedelta
+from functools import partial
 from typing import NamedTuple
 
 from kestrel.catalogue.copies import files, loose_paths
+from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.names import claims, dids
@@ -84,12 +86,30 @@ async def require_room(tx: Tx, account: int, store: Store, *, paid: int | None =
             raise InsufficientAccountLimit(refusal.message + why * bool(written), **refusal.details)
 
 
+async def exchange_sums(db: Database) -> None:
+    """The steward's step. Cells hear of each other's writes through cell 0, so that no write has to ask them."""
+    if not (cell := db.grid.cell):
+        return
+    for teller, hearer in (cell, 0), (0, cell):
+        sums = await db.cell(teller).read(partial(_sums_for, hearer))
+        await db.cell(hearer).peek(partial(_hear, teller, sums))
+
+
+async def _sums_for(cell: int, tx: Tx) -> list[list[int]]:
+    rows = await tx.rows(SQL.known_apart_from, cell)
+    return [[row[column] for row in rows] for column in range(3)]
+
+
+async def _hear(cell: int, sums: list[list[int]], tx: Tx) -> None:
+    await tx.execute(SQL.hear, cell, *sums)
+
+
 async def reserve(tx: Tx, did: Did, store: Store, author: Author) -> str:
     """A new path each time, since the client cannot write where an earlier try has left bytes."""
     check_file_name(did.name)
     dids.check_scope(await dids.scope_owners(tx, [did.scope]), did.scope, author)
     await require_room(tx, author.account, store)
-    incarnation = client_incarnation()
+    incarnation = client_incarnation(did.name)
     await claims.require(tx, [did])
     return new_path(*did, await tx.value(SQL.reserve, *did, store.id, incarnation, KEPT), incarnation)
 

@@ -61,7 +61,27 @@ UPDATE early_paths e SET bytes = new.bytes FROM unnest($1::bigint[], $2::bigint[
 WHERE (e.file, e.incarnation) = (new.file, new.incarnation) AND e.bytes <> new.bytes;
 
 -- name: written
-SELECT store, sum(bytes)::bigint FROM early_paths WHERE account = $1 AND bytes > 0 AND NOT equal GROUP BY store;
+SELECT store, sum(bytes)::bigint FROM (
+    SELECT store, bytes FROM early_paths WHERE account = $1 AND bytes > 0 AND NOT equal
+    UNION ALL SELECT store, bytes FROM unregistered_elsewhere WHERE account = $1) written
+GROUP BY store;
+
+-- name: known_apart_from
+-- Of every account: what lies here, and what is heard of cells other than that one.
+SELECT account, store, sum(bytes)::bigint FROM (
+    SELECT account, store, bytes FROM early_paths WHERE account IS NOT NULL AND bytes > 0 AND NOT equal
+    UNION ALL SELECT account, store, bytes FROM unregistered_elsewhere WHERE cell <> $1) written
+GROUP BY 1, 2 ORDER BY 1, 2;
+
+-- name: hear
+WITH told AS (SELECT * FROM unnest($2::int[], $3::int[], $4::bigint[]) told (account, store, bytes)),
+gone AS (
+    DELETE FROM unregistered_elsewhere e
+    WHERE cell = $1 AND (account, store) NOT IN (SELECT account, store FROM told))
+INSERT INTO unregistered_elsewhere
+SELECT account, store, $1, bytes FROM told
+EXCEPT SELECT * FROM unregistered_elsewhere WHERE cell = $1
+ON CONFLICT (account, store, cell) DO UPDATE SET bytes = excluded.bytes;
 
 -- name: page
 SELECT * FROM early_paths WHERE account = $1 AND bytes > 0 AND NOT equal AND (file, incarnation) > ($2, $3)

@@ -40,6 +40,7 @@ class Observation(NamedTuple):
     person: str | None = None
     unlisted: bool = False  # Of a deletion: the path was a leftover.
     began: datetime | None = None  # Of a reading: the `seen_at` of a look before it. Without that it proves nothing.
+    scratch: bool = False  # Of a deletion: the path was made only to read a witness.
 
 
 class Scratch(NamedTuple):
@@ -102,7 +103,7 @@ def _apply(tx: Tx, file: File, replica: Replica, observation: Observation) -> st
         others = [one for one in file.replicas if one.store == replica.store and one.verified_at]
         beside = (observation.unlisted or replica.signed) and (others or file.verified(replica.store))
         written = replica.read_at or replica.stage is Stage.LOST
-        if beside or (replica.signed and written and file.available):
+        if beside or observation.scratch or (replica.signed and written and file.available):
             return None
         return "replica.deleted" if verdict is Verdict.GONE else "replica.forgotten"
     if verdict is Verdict.SETTLED:

@@ -22,18 +22,31 @@ class Thinned(NamedTuple):
     seen_at: datetime
 
 
-async def for_copies(tx: Tx, copies: Collection[tuple[int | None, File]]) -> Folders:
-    """For each rule and file: that of its oldest dataset beneath the rule, or else of its oldest, if it has any."""
+class Dataset(NamedTuple):
+    id: int
+    scope: str
+    name: str
+    beneath: bool  # The rule is on it, or above it.
+
+
+async def datasets_of(tx: Tx, copies: Collection[tuple[int | None, File]]) -> dict[tuple[int | None, int], Dataset]:
+    """By rule and file: its oldest dataset beneath the rule, or else its oldest, if it has any."""
     pairs = {(rule, dataset) for rule, file in copies for dataset in file.datasets}
-    ranked = {
-        (rule, dataset): (not beneath, dataset, dataset_folder(name, dataset))
-        for rule, dataset, name, beneath in await tx.for_all(SQL.datasets, pairs)
-    }
+    known = {(rule, row[0]): Dataset(*row) for rule, *row in await tx.for_all(SQL.datasets, pairs)}
     return {
-        (rule, file.id): min(candidates)[2]
+        (rule, file.id): min(candidates, key=lambda one: (not one.beneath, one.id))
         for rule, file in copies
-        if (candidates := [ranked[rule, dataset] for dataset in file.datasets if (rule, dataset) in ranked])
+        if (candidates := [known[rule, dataset] for dataset in file.datasets if (rule, dataset) in known])
     }
+
+
+async def for_copies(tx: Tx, copies: Collection[tuple[int | None, File]]) -> Folders:
+    return {key: dataset_folder(one.name, one.id) for key, one in (await datasets_of(tx, copies)).items()}
+
+
+async def totals(tx: Tx, datasets: Collection[int]) -> dict[int, tuple[int, int]]:
+    """The files and bytes that this cell has of each."""
+    return {dataset: (files, size) for dataset, files, size in await tx.rows(SQL.totals, list(datasets))}
 
 
 def note_deleted(tx: Tx, file: File, replica: Replica) -> None:

@@ -1,7 +1,12 @@
 -- name: datasets
-SELECT p.rule, p.dataset, d.name,
+SELECT p.rule, p.dataset, d.scope, d.name,
     EXISTS (SELECT FROM above(ARRAY[p.dataset]) WHERE ancestor = (SELECT did FROM rules WHERE id = p.rule))
 FROM unnest($1::bigint[], $2::bigint[]) p (rule, dataset) CROSS JOIN did(p.dataset) d;
+
+-- name: totals
+SELECT dataset, files, bytes FROM unnest($1::bigint[]) dataset,
+    LATERAL (SELECT coalesce(sum(files), 0)::bigint AS files, coalesce(sum(bytes), 0)::bigint AS bytes FROM counters
+             WHERE kind = 'content' AND subject = dataset) total;
 
 -- name: note_thinned
 -- Each deletion puts the look off, so a folder is listed once for a whole run of them.

@@ -9,7 +9,7 @@ from typing import NamedTuple
 from kestrel.catalogue.copies import files, loose_paths, space
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
-from kestrel.catalogue.lifecycle import detours, full_ways, tape_folders
+from kestrel.catalogue.lifecycle import detours, full_ways, tape_folders, temporary
 from kestrel.catalogue.lifecycle.detours import Detours
 from kestrel.catalogue.lifecycle.tape_folders import Folders
 from kestrel.catalogue.queues import backlog, leases, links, tasks, traffic
@@ -25,7 +25,7 @@ from kestrel.model.files import NOBODY, File, Lock, Replica, ReplicaState
 from kestrel.model.grid import Grid
 from kestrel.model.settings import PATIENCE
 from kestrel.model.tasks import STUCK_AFTER, Job, Later, Queue, Urgency
-from kestrel.model.transfers import WHOLE, Portion, Ticket
+from kestrel.model.transfers import WHOLE, Portion, Reserved, Ticket
 
 SQL = statements_beside(__file__)
 
@@ -43,6 +43,7 @@ class Request(NamedTuple):
     hold_back: Callable[[File, Collection[Lock]], Later | None] | None = None
     paused: bool = False  # Its rule or its activity is.
     stalled: bool = False  # Its link's copies have long been sent in vain, though none has failed.
+    reserved: Reserved | None = None  # At its store.
 
 
 class Transfer(NamedTuple):
@@ -69,6 +70,9 @@ class Ending(Enum):
     UNUSED = auto()  # No store was ever told of its path.
 
 
+_SOUND = (Ending.VERIFIED, Ending.SYNCED, Ending.ADOPTED)
+
+
 class Result(NamedTuple):
     file: int
     replica: Replica
@@ -76,7 +80,7 @@ class Result(NamedTuple):
     detail: str | None
     source: Replica | None = None  # What a verified copy was made from, which it has shown to be sound.
     began: datetime | None = None  # No byte of the source was read before this.
-    link: traffic.Key | None = None  # What a verified copy counts for.
+    link: traffic.Key | None = None  # What it counts for: as a copy, or as a failed attempt whose error is the detail.
 
 
 Answer = Transfer | NoRoom | Capped | bool | None
@@ -95,6 +99,7 @@ async def advance(
     diverted: Requeued = defaultdict(dict)
     answers: list[Answer | Later] = []
     carried: dict[traffic.Key, traffic.Totals] = defaultdict(traffic.Totals)
+    made: list[temporary.Made] = []
     async with files.hold(tx, [step.file for step in steps]) as held:
         ours = await leases.held(tx, mover, stores) if stores else {}
         room = await space.hold_room(tx, _needs(held, steps, ours) if tx.grid.cells else dict.fromkeys(ours, 0))
@@ -107,9 +112,11 @@ async def advance(
         for step in steps:
             if isinstance(step, Result):
                 answers.append(was_open := _end(tx, held.get(step.file), step))
+                if was_open and step.source and step.began and step.ending in (Ending.VERIFIED, Ending.SYNCED):
+                    made.append(temporary.Made(held[step.file], step.replica, step.source, step.began))
                 if was_open and step.link:
-                    carried[step.link].files += 1
-                    carried[step.link].bytes += held[step.file].bytes
+                    failure = None if step.ending in _SOUND else step.detail or "The copy failed."
+                    carried[step.link].count(held[step.file].bytes, failure)
             elif ours.get(step.ticket.store) == step.ticket.portion:
                 stuck = step.ticket.attempts >= STUCK_AFTER and step.ticket.blamed == step.ticket.store
                 if (stuck or step.stalled) and step.file in held:
@@ -121,6 +128,7 @@ async def advance(
             else:
                 answers.append(Later("Another mover has taken the store over.", delay=0))
     traffic.note(tx, carried)
+    temporary.note_made(tx, made)
     await links.save_credit(tx, credit)
     await tasks.enqueue(tx, requeued)
     await tasks.enqueue(tx, await detours.not_yet_queued(tx, diverted))
@@ -138,6 +146,9 @@ def _needs(held: files.Held, steps: list[Request | Result], stores: Collection[i
     for step in steps:
         if isinstance(step, Request) and step.ticket.store in needs and step.file in held:
             needs[step.ticket.store] += held[step.file].bytes
+    for store, reserved in {s.ticket.store: s.reserved for s in steps if isinstance(s, Request)}.items():
+        if reserved and store in needs:
+            needs[store] += reserved.bytes
     return needs
 
 
@@ -151,7 +162,7 @@ def _end(tx: Tx, file: File | None, result: Result) -> bool:
         return False
     if result.ending is Ending.ADOPTED and saving.needs_new_copy(file):
         _give_up(tx, file, replica, passed=True)
-    elif result.ending in (Ending.VERIFIED, Ending.SYNCED, Ending.ADOPTED):
+    elif result.ending in _SOUND:
         store, synced = tx.grid.stores[replica.store], result.ending is Ending.SYNCED
         admitted = transitions.admit_when_saved(file, replica, store, synced=synced, copied=True)
         if result.ending is Ending.ADOPTED and admitted.state is ReplicaState.AVAILABLE:
@@ -160,8 +171,8 @@ def _end(tx: Tx, file: File | None, result: Result) -> bool:
         if not admitted.attempt:  # One that settles is announced when it is listed.
             tx.events.append(copied)
         source = result.source and file.still(result.source)
-        if source and source.attempt and admitted.state is not ReplicaState.LEFTOVER:
-            listed = saving.after_copy(file, source, admitted, tx.grid)
+        if result.source and admitted.state is not ReplicaState.LEFTOVER:
+            listed = saving.after_copy(file, result.source, admitted, tx.grid)
             tx.events += [copied if one.store == copied.store else one for one in listed]
         # At a tape store, only the buffer was read.
         if source and source.state is ReplicaState.AVAILABLE and not tx.grid.stores[source.store].tape:
@@ -219,6 +230,8 @@ def _begin(
         return later
     if ticket.store in room and not space.fits(file, store, room[ticket.store]):
         return space.UNCOUNTED if room[ticket.store] == space.UNKNOWN and not store.cache else NoRoom(file.bytes)
+    if ticket.store in room and not store.cache and _takes_reserved(file, request, room[ticket.store]):
+        return Later(f"{store.name} keeps its room for datasets that are being recalled.", delay=LOOK_AGAIN)
     if link.caps and (seconds := take(link.caps, file.bytes)):
         return Capped(seconds)
     if ticket.store in room:
@@ -233,6 +246,14 @@ def _begin(
         }
     folder = folders.get((ticket.rule, file.id)) if store.tape else None
     return Transfer(file, transitions.begin(file, ticket.store, ReplicaState.COPYING, folder=folder), orphaned=False)
+
+
+def _takes_reserved(file: File, request: Request, room: int) -> bool:
+    reserved, ticket = request.reserved, request.ticket
+    if not reserved or ticket.urgency == Urgency.REPAIR or not reserved.datasets.isdisjoint(file.datasets):
+        return False
+    waits = any((ticket.rule, dataset) in reserved.waiting for dataset in file.datasets)
+    return waits or (reserved.bytes > 0 and file.bytes > max(0, room - reserved.bytes))
 
 
 def _unlocked(file: File, stops: Collection[Lock], store: int) -> list[Lock]:
@@ -256,7 +277,7 @@ def _queue_of(file: File, ticket: Ticket, ways: Detours) -> Queue | None:
         for lock in file.locks:
             if lock.rule == ticket.rule and lock.store == ticket.store and not lock.leaving:
                 return Queue(Job.COPY, ticket.store, Urgency(ticket.urgency), lock.rule, lock.account, None, sources)
-        guards = (store for one in file.settling if one.attempt for store in one.attempt.guards)
+        guards = (store for one in file.unsaved if one.attempt for store in one.attempt.guards)
         if ticket.rule == guard_rule(file.owner) and ticket.store in guards:
             return Queue(Job.COPY, ticket.store, Urgency.REPAIR, ticket.rule, file.owner, None, sources)
         for stop in ways.stops(file):

@@ -1,8 +1,8 @@
 """Records the steps of uploads. `decisions.attempts` says what each does."""
 
 from collections import defaultdict
+from collections.abc import Iterable
 from datetime import timedelta
-from operator import attrgetter
 from typing import NamedTuple
 
 from kestrel.catalogue.audit import losses
@@ -43,6 +43,8 @@ async def advance(tx: Tx, steps: list[Step]) -> list[File | None]:
                 sooner[Queue(Job.UPLOAD, replica.store)][file.id] = file.bytes
             elif reached is Stage.LOST:
                 lost.append((file, replica.store, _why(step)))
+        shown = {step.file for step in steps if isinstance(step.event, attempts.CopyBegun | attempts.Verified)}
+        await _ask_for_guards(tx, (file for file in held.values() if file.id in shown))
         abandoned = [file.id for file in held.values() if ending.abandon_if_hopeless(file)]
     await tasks.enqueue(tx, sooner)
     await losses.note(tx, lost)
@@ -90,22 +92,31 @@ def _note_end(tx: Tx, file: File, upload: Replica, attempt: Attempt, step: Step)
 
 
 async def guard(tx: Tx, ids: list[int]) -> list[None]:
-    """Asks for a guard copy of each settling file that no other copy is about to save."""
     async with files.hold(tx, ids) as held:
-        awaited = await pending.could_lock(tx, {file.id: file.datasets for file in held.values()})
-        free = await space.free_at(tx, list(tx.grid.stores))
-        crowded = await space.crowded(tx, [store.id for store in saving.fit_to_guard(tx.grid)])
-        for file in held.values():
-            # The latest, since an earlier one may be all that a power cut has left.
-            for replica in sorted(file.settling, key=attrgetter("read_at"))[-1:]:
-                young = replica.read_at and file.seen_at - replica.read_at < FOR_RULES
-                if (young and file.id in awaited) or not saving.lacks_guard(file, replica, tx.grid):
-                    continue
-                if store := saving.choose_guard(file, replica, tx.grid, free, crowded):
-                    uploading.take(file, replica, attempts.Guarded(store.id), tx.grid)
-                    if store.id in free:
-                        free[store.id] -= file.bytes
+        await _ask_for_guards(tx, held.values())
     return [None] * len(ids)
+
+
+async def _ask_for_guards(tx: Tx, held: Iterable[File]) -> None:
+    """For each unsaved file that no other copy is about to save."""
+    # From its latest copy, since an earlier one may be all that a power cut has left.
+    latest = (
+        (file, max(file.unsaved, key=lambda one: one.read_at or file.seen_at))
+        for file in held
+        if saving.needs_new_copy(file)
+    )
+    if not (lacking := [(file, replica) for file, replica in latest if saving.lacks_guard(file, replica, tx.grid)]):
+        return
+    awaited = await pending.could_lock(tx, {file.id: file.datasets for file, _ in lacking})
+    free = await space.free_at(tx, list(tx.grid.stores))
+    crowded = await space.crowded(tx, [store.id for store in saving.fit_to_guard(tx.grid)])
+    for file, replica in lacking:
+        if file.id in awaited and file.seen_at - (replica.read_at or file.seen_at) < FOR_RULES:
+            continue
+        if store := saving.choose_guard(file, replica, tx.grid, free, crowded):
+            uploading.take(file, replica, attempts.Guarded(store.id), tx.grid)
+            if store.id in free:
+                free[store.id] -= file.bytes
 
 
 async def disown(tx: Tx, id_: int, person: str | None, *, proven: bool = False) -> bool:

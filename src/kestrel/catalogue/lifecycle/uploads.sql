@@ -1,5 +1,5 @@
 -- name: known
-SELECT d.scope, d.name, id, kind::text, md5, owner
+SELECT d.scope, d.name, id, kind::text, md5, owner, guid
 FROM unnest($1::text[], $2::text[]) wanted (scope, name), did_named(wanted.scope, wanted.name) d;
 
 -- name: register

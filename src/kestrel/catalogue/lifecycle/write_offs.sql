@@ -1,6 +1,6 @@
 -- name: erased
-SELECT scope, name FROM unnest($1::text[], $2::text[]) wanted (scope, name) JOIN unsettled_dids USING (scope, name)
-WHERE state <> 'abandoned' AND state = 'erased' AND kind = 'file';
+SELECT d.scope, d.name FROM unnest($1::text[], $2::text[]) wanted (scope, name), did_named(wanted.scope, wanted.name) d
+WHERE state = 'erased' AND kind = 'file';
 
 -- name: note
 INSERT INTO write_offs (file, bytes, adler32, datasets)

@@ -45,15 +45,15 @@ async def fill_in(tx: Tx, wanted: Mapping[Did, Stated], author: Author) -> None:
     await metadata.put_unseen(tx, new, author)
 
 
-async def give_guids(tx: Tx, guids: Mapping[int, UUID]) -> None:
-    """To those of the files that have none."""
+async def give_guids(tx: Tx, guids: Mapping[int, UUID]) -> bool:
+    """To those of the files that have none. Returns whether all now have the ones given."""
     await tx.for_all(SQL.give_guids, sorted(guids.items()))
+    return not guids or all(guids[id_] == guid for id_, guid in await tx.rows(SQL.guids, list(guids)))
 
 
 async def set_guid(tx: Tx, entry: Entry, value: object, author: Author) -> None:
     entry.check_author(author)
     if entry.kind is not DidKind.FILE:
         raise UnsupportedOperation(f"{entry.did} is a {entry.kind}, and only a file has a GUID.")
-    await give_guids(tx, {entry.id: (guid := parse_guid(value))})
-    if await tx.value(SQL.guid, entry.id) != guid:
+    if not await give_guids(tx, {entry.id: parse_guid(value)}):
         raise UnsupportedOperation(f"{entry.did} has another GUID, and that never changes.")

@@ -1,5 +1,5 @@
 -- name: give_guids
 SELECT give_guids($1::bigint[], $2::uuid[]);
 
--- name: guid
-SELECT guid FROM did($1);
+-- name: guids
+SELECT id, guid FROM dids_of($1::bigint[]);

@@ -125,7 +125,8 @@ async def of_each(tx: Tx, ids: Collection[int]) -> dict[Tx, list[int]]:
     """The transaction in each cell that has any of these DIDs, as home or part, with those that it has."""
     if not tx.grid.cells:
         return {tx: list(ids)} if ids else {}
-    return {await tx.at(cell): own for cell, own in _by_cell(ids, await listed(tx, ids)).items()}
+    shares = _by_cell(ids, await listed(tx, ids))
+    return dict(zip(await tx.at_each(shares), shares.values(), strict=True))
 
 
 async def of(tx: Tx, id_: int) -> list[Tx]:

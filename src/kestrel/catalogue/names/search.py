@@ -18,7 +18,7 @@ from kestrel.catalogue.db.interleaving import interleaved
 from kestrel.catalogue.db.read_ahead import read_ahead
 from kestrel.catalogue.db.statements import like_pattern
 from kestrel.catalogue.db.transaction import Tx
-from kestrel.catalogue.names import homes, listings, metadata, packed_search
+from kestrel.catalogue.names import homes, listings, metadata, packed_search, sizes
 from kestrel.catalogue.names.packed_search import Given
 from kestrel.model.cells import ID_BITS, home_of
 from kestrel.model.errors import InvalidObject, RequestTooLarge
@@ -45,8 +45,9 @@ _TOTAL = """(SELECT coalesce(sum({}), 0) FROM counters WHERE kind = 'content'
 _BENEATH = """SELECT member FROM loose_names top, beneath(top.id) b,
         LATERAL (SELECT b.did UNION ALL SELECT file FROM members(b.did) WHERE {files}) m (member)
     WHERE top.scope = {scope} AND {named}"""
-_PACKED = "(SELECT ARRAY({ids}) AS ids OFFSET 0) wanted, packed_dids(ids) d"
+_PACKED = "(SELECT ARRAY({ids}) AS ids OFFSET 0) wanted, live_packed_dids(ids) d"
 _AMONG, _LEADS = "d.id IN (", "d.id = ANY"  # Each begins a test that can list the ids which meet it.
+_BEGINS = "CASE stage WHEN 'scheduled' THEN due ELSE asked_at END"  # As in `erasures.expiry_of`.
 _SPREAD = "(SELECT true FROM parts WHERE collection = d.id LIMIT 1)"
 _FLAGS = {"true": True, "1": True, "false": False, "0": False}
 _RELATIONS = {"=": eq, "<>": ne, "<": lt, "<=": le, ">": gt, ">=": ge}
@@ -211,13 +212,24 @@ class _Statement:
     def _here(self, one: Condition, only_files: bool) -> str:
         """No one cell can judge the totals of a spread collection."""
         test = self._test(one, only_files)
-        return f"({_SPREAD} OR {test})" if self._grid.cells and not only_files and _is_on_totals(one) else test
+        if self._grid.cells and not only_files and _is_on_totals(one):
+            test = f"({_SPREAD} OR {test})"
+        if (
+            one.key not in sizes.COLUMNS
+            or self._has_files
+            or self._search.recursive
+            or sizes.FILL in self._grid.filling
+        ):
+            return test
+        return f"{test} AND d.id IN ({sizes.candidates(one.key, f'{one.relation} {self._parsed(one, _number)[1]}')})"
 
     def _test(self, one: Condition, only_files: bool) -> str:
         if one.key == "events" and not only_files and NUMBER.fullmatch(one.value):
             return f"{metadata.EVENTS} {one.relation} {self._given(_number(one.value))}"
         if one.key == "account":
             return f"d.owner IN (SELECT id FROM accounts a WHERE {_text('a.name', one, self._given)})"
+        if one.key == "expired_at":
+            return f"d.id IN (SELECT did FROM erasures WHERE {_BEGINS} {one.relation} {self._parsed(one, _date)[1]})"
         if one.key in _COLUMNS:
             column, parse = _COLUMNS[one.key]
             value, given = self._parsed(one, parse)
@@ -296,7 +308,7 @@ async def pages(db: Database, search: Search, cells: Collection[int] | None = No
     All cells are asked, unless `cells` has those of the search's `only_names`.
     """
     async for matches in read_ahead(_matches(db, search, cells)):
-        described = await _described(db, [match["id"] for match in matches if match["bytes"] is None])
+        described = await describe(db, [match["id"] for match in matches if match["bytes"] is None])
         totals = {id_: (one.type, one.length, one.bytes) for id_, one in described.items()}
         yield [
             Hit(scope, name, *totals[id_]) if size is None else Hit(scope, name, "FILE", 1, size)
@@ -310,7 +322,7 @@ async def names(db: Database, search: Search, cells: Collection[int] | None = No
         yield [match["name"] for match in matches]
 
 
-async def _described(db: Database, ids: Iterable[int]) -> dict[int, listings.Description]:
+async def describe(db: Database, ids: Iterable[int]) -> dict[int, listings.Description]:
     born = homes.by_cell({id_: home_of(id_) for id_ in ids})
     found = await side_by_side(db.cell(at).read(partial(listings.describe_at_home, ids=born[at])) for at in born)
     return await listings.summed(db, (one for some in found for one in some.values()))
@@ -328,7 +340,7 @@ async def _failing(db: Database, search: Search, doubtful: Mapping[int, list[int
     """Those spread collections whose totals fit none of the alternatives that they meet otherwise."""
     tests = [list(filter(_is_on_totals, conditions)) for conditions in search.alternatives]
     counted = [id_ for id_, met in doubtful.items() if any(one.key == "events" for n in met for one in tests[n])]
-    described, events = await _described(db, doubtful), await metadata.events_in_parts(db, counted)
+    described, events = await describe(db, doubtful), await metadata.events_in_parts(db, counted)
 
     def meets(id_: int, one: Condition) -> bool:
         total = events.get(id_) if one.key == "events" else getattr(described.get(id_), one.key, None)

@@ -3,11 +3,13 @@
 Lock order: `Gate.FOLLOWING` at the home and then in the part, the part's collections, its rules' rows.
 """
 
+import asyncio
 from collections import defaultdict
 from collections.abc import Collection
 from contextlib import suppress
 from functools import partial
-from itertools import product
+
+import asyncpg
 
 from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.db.statements import statements_beside
@@ -24,6 +26,24 @@ SQL = statements_beside(__file__)
 
 DECISIVE = "account", "clauses", "grouping", "weight", "stores"  # For a rule's locks.
 AT_ONCE = 2000  # Collections. The other cells' transactions are idle meanwhile.
+
+
+class _SharedHome(Tx):
+    """For parts that read their home at once. They take turns, and those that ask the same share the answer."""
+
+    def __init__(self, home: Tx) -> None:
+        super().__init__(home.connection, home.grid, home.actor)
+        self._home, self._turn = home, asyncio.Lock()
+        self._asked: dict[str, asyncio.Task[list[asyncpg.Record]]] = {}
+
+    async def rows(self, statement: str, *arguments: object) -> list[asyncpg.Record]:
+        async def ask() -> list[asyncpg.Record]:
+            async with self._turn:
+                return await self._home.rows(statement, *arguments)
+
+        if not (answer := self._asked.get(key := repr((statement, arguments)))) or answer.done():
+            answer = self._asked[key] = asyncio.create_task(ask())
+        return await answer
 
 
 async def finish(tx: Tx) -> None:
@@ -71,10 +91,15 @@ async def follow(tx: Tx, ids: Collection[int], only: int | None = None) -> None:
     written = {part for _, part, _, _ in pairs}
     await side_by_side(part.execute(SQL.set_following, "on") for part in written)
     # The upward rows name containers and their rules, which may only just have come from other homes.
-    for step, pair in product((_follow_own, _follow_upward), pairs):
-        await step(*pair)
-        if len(ids) > AT_ONCE:
-            await tx.keep_alive()
+    for step in _follow_own, _follow_upward:
+        if len(homes) == 1 and len(ids) <= AT_ONCE:  # Each part is then in one pair, and none is a home.
+            shared = _SharedHome(*homes)
+            await side_by_side(step(shared, part, its, known) for _, part, its, known in pairs)
+            continue
+        for pair in pairs:
+            await step(*pair)
+            if len(ids) > AT_ONCE:
+                await tx.keep_alive()
     await side_by_side(part.execute(SQL.set_following, "off") for part in written)
     for home, own in homes.items():
         await home.execute(SQL.forget_erased, own)

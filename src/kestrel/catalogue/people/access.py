@@ -70,7 +70,7 @@ async def version(tx: Tx) -> UUID:
 
 async def sessions(tx: Tx, tokens: list[str]) -> list[Session | Exception]:
     digests = [_digest(token) for token in tokens]
-    found = {row[0]: Session(Caller(*row[2:]), row[1]) for row in await tx.rows(SQL.callers, digests)}
+    found = {row[0]: Session(Caller(*row[2:]), row[1]) for row in await tx.last_rows(SQL.callers, digests)}
     return [found.get(digest) or CannotAuthenticate(REFUSAL) for digest in digests]
 
 

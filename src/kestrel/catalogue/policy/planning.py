@@ -10,7 +10,7 @@ from typing import Any, NamedTuple
 
 from kestrel.catalogue.db.questions import Question
 from kestrel.catalogue.db.statements import statements_beside
-from kestrel.catalogue.db.transaction import Tx
+from kestrel.catalogue.db.transaction import Tx, side_by_side
 from kestrel.catalogue.names import parts
 from kestrel.catalogue.policy.counting import Holdings, rows_in_time
 from kestrel.decisions.placing import company, planner, plans
@@ -63,8 +63,9 @@ class _OfAllParts(Question[dict[int, list[Unit]]]):
         counted = None  # No other cell's snapshot means anything here.
         if (cells := await parts.of_each(self.tx, self._dids)).keys() == {self.tx}:
             return _units(await self.tx.rows(self.statement, self._dids))
-        for part, ids in cells.items():
-            for top, units in _units(await part.rows(self.statement, ids)).items():
+        answers = await side_by_side(part.rows(self.statement, ids) for part, ids in cells.items())
+        for part, rows in zip(cells, answers, strict=True):
+            for top, units in _units(rows).items():
                 counted = counted or (units[0].counted if part is self.tx else None)
                 async for unit in self.tx.paced(units):
                     pieces[top, unit.id][part.grid.cell] = unit

@@ -1,5 +1,6 @@
 -- name: progress
 -- Work for every rule is looked for upwards from the pending rows while those are few, and else once beneath each container.
+-- What may hold copies up is looked for only if the rule lacks some.
 WITH few AS MATERIALIZED (SELECT did FROM pending WHERE rule IS NULL ORDER BY did LIMIT $5::int + 1),
 containers AS MATERIALIZED (
     SELECT DISTINCT did FROM rules r WHERE id = ANY($1::bigint[]) AND (SELECT true FROM links WHERE parent = r.did LIMIT 1)),
@@ -11,31 +12,33 @@ unsettled AS MATERIALIZED (
 closed AS MATERIALIZED (SELECT did FROM containers WHERE $7 AND all_closed(did))
 SELECT r.id, r.uuid, r.did, r.ended, r.announced, r.shortfall, r.grouping, r.moves, r.updated_at, r.completed, r.paused, r.activity,
     r.notify, r.tenths,
-    failures.files AS failing, failures.error AS failure,
-    ARRAY(SELECT (part, sum(files)::bigint, sum(bytes)::bigint) FROM counters
-          WHERE kind = 'rule' AND subject = r.id GROUP BY part) AS locks,
+    failures.files AS failing, failures.error AS failure, counted.locks,
     CASE WHEN (SELECT EXISTS (SELECT FROM drifts)) THEN ARRAY(
         SELECT (store, tape, attributes::text, r.clauses::text, r.weight, r.stores) FROM drifts WHERE next_rule <= r.id) END AS drifts,
     hindered.files AS hindered, hindered.store AS hindered_at, hindered.sources AS hindered_from,
     buffered.files AS buffered, buffered.store AS buffered_at,
-    (SELECT coalesce(error, '') FROM set_aside WHERE step = $6 AND item > ARRAY[r.id] AND item < ARRAY[r.id + 1] LIMIT 1) AS unfollowed,
+    CASE WHEN (SELECT true FROM set_aside WHERE step = $6 LIMIT 1) THEN (
+        SELECT coalesce(error, '') FROM set_aside WHERE step = $6 AND item > ARRAY[r.id] AND item < ARRAY[r.id + 1] LIMIT 1) END AS unfollowed,
     own.walking, r.did IN (SELECT did FROM containers) AS of_container,
     CASE WHEN (SELECT open FROM collections WHERE id = r.did) THEN false
         WHEN r.did NOT IN (SELECT did FROM containers) THEN true
-        WHEN (SELECT sum(files) FROM counters WHERE kind = 'rule' AND subject = r.id AND part > 0) > 0 THEN false  -- Not OK anyway.
+        WHEN counted.lacks THEN false  -- Not OK anyway.
         ELSE r.did IN (SELECT did FROM closed) END AS closed,
-    own.walking OR CASE WHEN (SELECT true FROM links WHERE parent = r.did LIMIT 1)
+    own.walking OR CASE WHEN r.did IN (SELECT did FROM containers)
         THEN r.did IN (SELECT did FROM unsettled)
         ELSE EXISTS (SELECT FROM pending WHERE did = r.did AND rule IS NULL OFFSET 0) END AS pending
 FROM rules r,
+    LATERAL (SELECT coalesce(array_agg((part, files, bytes)), '{}') AS locks, bool_or(part > 0 AND files <> 0) AS lacks
+             FROM (SELECT part, sum(files)::bigint AS files, sum(bytes)::bigint AS bytes FROM counters
+                   WHERE kind = 'rule' AND subject = r.id GROUP BY part) each) counted,
     LATERAL (SELECT EXISTS (SELECT FROM pending WHERE rule = r.id) AS walking OFFSET 0) own,
     LATERAL (SELECT sum(cardinality(files)) AS files, min(error) AS error FROM tasks
-             WHERE rule = r.id AND attempts > 0 AND attempts >= $2) failures,
+             WHERE counted.lacks AND rule = r.id AND attempts > 0 AND attempts >= $2) failures,
     LATERAL (SELECT sum(cardinality(files)) FILTER (WHERE attempts < $2) AS files, min(sources) AS sources,
                  coalesce(min(store) FILTER (WHERE store = ANY($3)), min(store)) AS store
-             FROM hindered_tasks(r.id, $3, $4) WHERE $3::int[] <> '{}' OR $4::int[] <> '{}') hindered,
+             FROM hindered_tasks(r.id, $3, $4) WHERE counted.lacks AND ($3::int[] <> '{}' OR $4::int[] <> '{}')) hindered,
     LATERAL (SELECT sum(files)::bigint AS files, min(store) AS store FROM buffered
-             WHERE rule = r.id AND (store = ANY($3) OR failing_since IS NOT NULL)) buffered
+             WHERE counted.lacks AND rule = r.id AND (store = ANY($3) OR failing_since IS NOT NULL)) buffered
 WHERE r.id = ANY($1::bigint[]);
 
 -- name: dids

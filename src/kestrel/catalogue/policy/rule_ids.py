@@ -8,14 +8,18 @@ from uuid import UUID
 
 import msgspec
 
+from kestrel.catalogue.db import tries
 from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.model.directory import SHORT_ID
 from kestrel.model.errors import Duplicate, InvalidObject, RuleNotFound
 from kestrel.model.rules import Rule, RuleRequest
+from kestrel.model.settings import KEEP_RULE_IDS
 
 SQL = statements_beside(__file__)
+
+FORGOTTEN_AT_ONCE = 5000
 
 
 class Stated(NamedTuple):
@@ -45,6 +49,13 @@ def check_repeat(request: RuleRequest, did: int, stated: Stated, live: Rule | No
         raise InvalidObject(f"The id {request.uuid.hex} is that of a rule on other data. Choose a new one.")
     if stated.digest != digest(request):
         raise Duplicate(f"The id {request.uuid.hex} was used for a rule with other terms. Choose a new one.")
+
+
+async def forget(tx: Tx) -> bool:
+    """The ids of rules that ended long ago. Returns whether there may be more."""
+    if (keep := tx.grid[KEEP_RULE_IDS]) is None or "stated_rules_ended" in tx.grid.filling:
+        return False
+    return bool(await tx.value(SQL.forget, max(keep, tries.KEPT_FOR), FORGOTTEN_AT_ONCE))
 
 
 async def complete(db: Database, prefix: str) -> UUID:

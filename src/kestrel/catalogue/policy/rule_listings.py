@@ -28,10 +28,10 @@ def on_did(db: Database, did: int) -> Pages:
 
 
 async def few_on(tx: Tx, dids: Collection[int], most: int) -> dict[int, list[Rule]]:
-    """The rules on each DID, unless it has over `most`."""
-    found: dict[int, list[Rule]] = {did: [] for did in dids}
-    for rule in map(rules.from_row, await tx.rows(SQL.few_on, list(found), most + 1)):
-        found[rule.did].append(rule)
+    """The rules on each DID, unless it has over `most`, or any that wait for approval."""
+    found: dict[int, list[Rule]] = {}
+    for row in await tx.rows(SQL.few_on, list(set(dids)), most + 1):
+        found.setdefault(row["subject"], []).extend([rules.from_row(row)] if row["id"] is not None else [])
     return {did: its for did, its in found.items() if len(its) <= most}
 
 

@@ -2,7 +2,10 @@
 SELECT * FROM (SELECT * FROM rules WHERE did = $1 AND NOT ended OFFSET 0) r WHERE id > $2 ORDER BY id LIMIT $3;
 
 -- name: few_on
-SELECT r.* FROM unnest($1::bigint[]) d (id), LATERAL (SELECT * FROM rules WHERE did = d.id AND NOT ended LIMIT $2) r
+-- A DID has a row even if it has no rule, unless some wait for approval.
+SELECT d.id AS subject, r.* FROM unnest($1::bigint[]) d (id)
+LEFT JOIN LATERAL (SELECT * FROM rules WHERE did = d.id AND NOT ended LIMIT $2) r ON true
+WHERE (SELECT true FROM rule_requests WHERE did = d.id LIMIT 1) IS NULL
 ORDER BY r.id + 0;
 
 -- name: covering

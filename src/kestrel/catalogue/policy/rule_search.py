@@ -14,6 +14,7 @@ from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.policy import rules
 from kestrel.catalogue.policy.rule_listings import Pages
 from kestrel.model.cells import ID_BITS
+from kestrel.model.files import DidKind
 from kestrel.model.rules import Rule
 
 SQL = statements_beside(__file__)
@@ -38,6 +39,7 @@ class Wanted(NamedTuple):
     activity: str | None = None
     subscription: int | None = None
     among: Among | None = None
+    kind: DidKind | None = None
 
 
 class _Way(NamedTuple):
@@ -74,18 +76,21 @@ async def _pages(db: Database, wanted: Wanted, stirring: Collection[int]) -> Pag
     after, end = db.grid.cell << ID_BITS, db.grid.cell + 1 << ID_BITS
     way, scopes = await db.read(partial(_narrowest, wanted=wanted, stirring=stirring, first=after))
     sieve = wanted.account, scopes, wanted.expression, wanted.activity, wanted.subscription
+    most = min(2 * PAGE // max(len(db.grid.cells), 1) + 1, PAGE)  # No rule is sent before all cells have given some.
 
     async def page(tx: Tx) -> tuple[list[int], list[Rule]]:
-        ids = [id_ for id_ in await way.ids(tx, after, PAGE) if id_ < end]
+        ids = [id_ for id_ in await way.ids(tx, after, most) if id_ < end]
         paused = wanted.among is Among.PAUSED
-        return ids, list(map(rules.from_row, await tx.rows(SQL.sifted, ids, *sieve, paused) if ids else ()))
+        return ids, list(
+            map(rules.from_row, await tx.rows(SQL.sifted, ids, *sieve, paused, wanted.kind) if ids else ())
+        )
 
     while True:
         ids, found = await db.read(page)
         yield found
-        if len(ids) < PAGE:
+        if len(ids) < most:
             return
-        after = ids[-1]
+        after, most = ids[-1], min(2 * most, PAGE)
 
 
 async def _narrowest(tx: Tx, wanted: Wanted, stirring: Collection[int], first: int) -> tuple[_Way, list[str] | None]:
@@ -102,6 +107,8 @@ async def _narrowest(tx: Tx, wanted: Wanted, stirring: Collection[int], first: i
         known = await tx.column(SQL.scopes) if set(wanted.scope) & set("*?[") else [wanted.scope]
         scopes = [scope for scope in known if fnmatchcase(scope, wanted.scope)]
         ways.append(_Way(SQL.in_scopes if len(scopes) <= MOST_MERGED else SQL.in_many_scopes, (scopes,)))
+    if wanted.kind is not None and SCOPES not in tx.grid.filling:
+        ways.append(_Way(SQL.of_kind, (wanted.kind,), "rule_scopes_kind"))
     if wanted.expression is not None:
         ways.append(_Way(SQL.with_expression, (wanted.expression,), "rules_expression"))
     if wanted.activity is not None:

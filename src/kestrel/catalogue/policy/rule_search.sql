@@ -32,6 +32,9 @@ ORDER BY rule LIMIT $2;
 -- name: in_many_scopes
 SELECT rule FROM rule_scopes WHERE rule > $1 AND (scope IN (SELECT unnest($3::text[]))) IS TRUE ORDER BY rule LIMIT $2;
 
+-- name: of_kind
+SELECT rule FROM rule_scopes WHERE (kind, rule) > ($3::did_kind, $1) AND kind <= $3 ORDER BY kind, rule LIMIT $2;
+
 -- name: scopes
 -- Steps through the index from one to the next.
 WITH RECURSIVE each (scope) AS (
@@ -60,10 +63,11 @@ WHERE NOT ended AND account = coalesce($2, account)
     AND ($3::text[] IS NULL OR (SELECT scope FROM rule_scopes WHERE rule = r.id) IN (SELECT unnest($3)))
     AND ($4::text IS NULL OR expression_of(clauses) = $4) AND activity = coalesce($5, activity)
     AND ($6::bigint IS NULL OR subscription = $6) AND (NOT $7 OR paused)
+    AND ($8::did_kind IS NULL OR coalesce((SELECT kind FROM rule_scopes WHERE rule = r.id), $8) = $8)
 ORDER BY id;
 
 -- name: note_scopes
 -- A rule that goes meanwhile may leave its row, which leads nowhere.
-INSERT INTO rule_scopes SELECT r.id, d.scope
+INSERT INTO rule_scopes SELECT r.id, d.scope, d.kind
 FROM (SELECT id, did FROM rules WHERE id > $1 AND id <= $2) r, did(r.did) d
-ON CONFLICT DO NOTHING;
+ON CONFLICT (rule) DO UPDATE SET kind = excluded.kind WHERE rule_scopes.kind IS NULL;

@@ -1,6 +1,8 @@
 """The queues of work at stores. A claim only divides work: two workers on one task would do no harm."""
 
-from collections.abc import Collection, Mapping
+from collections import defaultdict
+from collections.abc import Collection, Iterable, Mapping
+from datetime import datetime
 from typing import NamedTuple
 
 from kestrel.catalogue.db.statements import array_text, statements_beside
@@ -50,6 +52,17 @@ async def claim(tx: Tx, job: Job, worker: int, room: int, in_flight: Mapping[int
     limit = claim_limit(room)
     rows = await tx.rows(SQL.claim, job, worker, room, list(in_flight), list(in_flight.values()), limit)
     return [Task(**dict(row.items())) for row in rows]
+
+
+async def deletions_since(tx: Tx, wanted: Iterable[tuple[int, int, datetime]]) -> dict[int, dict[int, datetime]]:
+    """By file and store, when a deletion was last queued there. One from before the given time may be left out.
+
+    Whatever makes a replica spare queues a task, which lasts while it is spare. So this dates that change.
+    """
+    found: dict[int, dict[int, datetime]] = defaultdict(dict)
+    for file, store, since in await tx.for_all(SQL.deletions_since, list(wanted)):
+        found[file][store] = since
+    return found
 
 
 async def settle(tx: Tx, worker: int, remainders: list[Remainder]) -> list[None]:

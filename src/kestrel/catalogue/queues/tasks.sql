@@ -27,6 +27,15 @@ UPDATE tasks SET holder = $2 WHERE id = ANY(ARRAY(
     FOR NO KEY UPDATE SKIP LOCKED))
 RETURNING id, job, store, urgency, rule, account, files, bytes, since, attempts;
 
+-- name: deletions_since
+WITH wanted AS (SELECT * FROM unnest($1::bigint[], $2::int[], $3::timestamptz[]) wanted (file, store, since))
+SELECT file, store, max(t.since)
+FROM (SELECT store, min(since) AS since FROM wanted GROUP BY store) one_store,
+    LATERAL (SELECT since, file FROM tasks, unnest(files) file
+             WHERE job = 'reap' AND store = one_store.store AND since > one_store.since) t
+WHERE (file, store) IN (SELECT file, store FROM wanted)
+GROUP BY 1, 2;
+
 -- name: finish
 DELETE FROM tasks WHERE id = ANY($2::bigint[]) AND coalesce(holder, 0) = $1::bigint;
 

@@ -27,6 +27,12 @@ class Totals:
     failed: int = 0
     error: str | None = None
 
+    def count(self, size: int, failure: str | None) -> None:
+        if failure is None:
+            self.files, self.bytes = self.files + 1, self.bytes + size
+        else:  # Nothing in a store's words may fail the transaction.
+            self.failed, self.error = self.failed + 1, failure.encode(errors="replace").decode().replace("\0", "")
+
 
 def label_of(activity: str) -> str:
     """A name that is too long is cut, and ends in a digest of the whole."""
@@ -37,8 +43,8 @@ def label_of(activity: str) -> str:
 
 
 def note(tx: Tx, carried: Mapping[Key, Totals]) -> None:
-    """Counts copies in the transaction that records them. It only appends, so movers never meet on a row."""
-    if copies := [(*key, totals.files, totals.bytes) for key, totals in carried.items()]:
+    """Counts attempts in the transaction that ends them. It only appends, so movers never meet on a row."""
+    if copies := [(*key, one.files, one.bytes, one.failed, one.error) for key, one in carried.items()]:
         tx.defer(SQL.note, [(msgspec.json.encode(copies).decode(),)])
 
 
@@ -49,13 +55,8 @@ async def any_noted(tx: Tx) -> bool:
 async def fold(tx: Tx) -> bool:
     """Adds up the oldest notes. Returns whether more may be waiting."""
     notes = await tx.rows(SQL.take, NOTES_A_FOLD)
-    await _add(tx, [(at, (*link,), Totals(files, size)) for at, copies in notes for *link, files, size in copies])
+    await _add(tx, [(at, tuple(one[:3]), Totals(*one[3:])) for at, carried in notes for one in carried])
     return len(notes) == NOTES_A_FOLD
-
-
-async def add(tx: Tx, carried: Mapping[Key, Totals]) -> None:
-    now = await tx.now()
-    await _add(tx, [(now, *one) for one in carried.items()])
 
 
 async def _add(tx: Tx, carried: list[tuple[datetime, Key, Totals]]) -> None:

@@ -81,7 +81,7 @@ async def _forbid_deletion(tx: Tx, names: list[str]) -> list[str]:
 
 async def lost(db: Database, replaced: Replaced) -> AsyncIterator[Lost]:
     """Of names that both have. The others are lost as a whole."""
-    for things in [_in_grid] * (not db.grid.cell) + [_among_names]:
+    for things in [_in_grid] * (not db.grid.cell) + [_among_names, _asked_for]:
         async for thing in things(db, replaced):
             yield thing
 
@@ -106,6 +106,12 @@ async def _in_grid(db: Database, replaced: Replaced) -> AsyncIterator[Lost]:
     for kind, name, owner in sorted(restored.keys() - stated.keys()):
         if kind not in ("account change", "scope change"):  # Those are never removed.
             yield Lost(kind.replace("change", "removal"), name, owner)
+
+
+async def _asked_for(db: Database, replaced: Replaced) -> AsyncIterator[Lost]:
+    read = partial(_rows, statement=SQL.asked_for, arguments=())
+    for row in sorted(set(await replaced.read(read)) - set(await db.read(read))):
+        yield Lost(*row)
 
 
 async def _among_names(db: Database, replaced: Replaced) -> AsyncIterator[Lost]:

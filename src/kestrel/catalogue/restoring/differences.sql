@@ -29,9 +29,10 @@ FROM (
 ) stated (kind, relation, name, owner, terms, more);
 
 -- name: erased
-SELECT id, 0, scope, name FROM unsettled_dids d WHERE (id, 0) > ($1, $2) AND id <= $1 | 4095 AND state::text = 'erased'
-    AND id >> 48 = (SELECT id FROM this_cell)
-ORDER BY id LIMIT $3;
+SELECT d.id, 0, scope, name FROM (
+    SELECT id FROM erased_between($1::bigint, $1 | 4095) WHERE (id, 0) > ($1, $2) AND id >> 48 = (SELECT id FROM this_cell)
+    ORDER BY id LIMIT $3) page, did(page.id) d
+ORDER BY 1;
 
 -- name: other_alive
 -- Unless its own order or its dataset's is to erase it again.
@@ -62,7 +63,7 @@ SELECT d.scope || ':' || d.name, (SELECT name FROM accounts WHERE id = d.owner),
 FROM unnest($1::text[], $2::text[]) w (scope, name) CROSS JOIN live_named(w.scope, w.name) d JOIN collections c USING (id) WHERE c.open;
 
 -- name: unarrived
-SELECT id, 0, scope, name FROM unsettled_dids WHERE (id, 0) > ($1, $2) AND id <= $1 | 4095 AND state::text = 'provisional'
+SELECT id, 0, scope, name FROM provisional_dids WHERE (id, 0) > ($1, $2) AND id <= $1 | 4095
 ORDER BY id LIMIT $3;
 
 -- name: other_arrived
@@ -140,3 +141,11 @@ WHERE NOT EXISTS (SELECT FROM membership(m.id, p.id))
 
 -- name: memberless
 SELECT name FROM accounts WHERE status <> 'deleted' AND id NOT IN (SELECT account FROM memberships) ORDER BY name;
+
+-- name: asked_for
+SELECT 'rule request', d.scope || ':' || d.name, a.name, asked #>> '{terms,clauses}'
+FROM rule_requests r CROSS JOIN live_did(r.did) d JOIN accounts a ON a.id = r.account
+UNION ALL SELECT CASE WHEN undone THEN 'campaign undo' ELSE 'campaign' END, c.name, a.name, reason
+FROM campaigns c JOIN accounts a ON a.id = c.account
+UNION ALL SELECT 'lifetime exception', d.scope || ':' || d.name, a.name, lower(e.state) || ', until ' || (until AT TIME ZONE 'UTC')::date
+FROM lifetime_exceptions e CROSS JOIN live_did(e.did) d JOIN accounts a ON a.id = e.account;

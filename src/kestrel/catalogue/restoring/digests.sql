@@ -13,10 +13,10 @@ SELECT id >> $1::int, sum(uuid_hash_extended(uuid, id)) FROM rules WHERE NOT end
 SELECT id >> $1::int, sum(hashint8extended(0, id)) FROM collections WHERE NOT open GROUP BY 1;
 
 -- name: erased
-SELECT id >> $1::int, sum(hashint8extended(0, id)) FROM unsettled_dids WHERE state::text = 'erased' GROUP BY 1;
+SELECT id >> $1::int, sum(hashint8extended(0, id)) FROM all_erased GROUP BY 1;
 
 -- name: unarrived
-SELECT id >> $1::int, count(*) FROM unsettled_dids WHERE state::text = 'provisional' GROUP BY 1;
+SELECT id >> $1::int, count(*) FROM provisional_dids GROUP BY 1;
 
 -- name: metadata
 -- What is packed in only one of the two differs, and is compared key by key.

@@ -12,7 +12,10 @@ SELECT restored_with, restored_to FROM this_cell WHERE restored_with IS NOT NULL
 -- name: open
 -- The mending has made a revision, and all the orders that it has brought here are of earlier ones.
 WITH noted AS (
-    UPDATE restores SET first_serial = revision << 32 FROM this_cell WHERE restored_with IS NOT NULL AND NOT compared)
+    UPDATE restores SET first_serial = revision << 32 FROM this_cell WHERE restored_with IS NOT NULL AND NOT compared),
+-- These may have reached their homes since the backup.
+unsummed AS (DELETE FROM read_batches USING this_cell WHERE restored_with IS NOT NULL),
+travelling AS (DELETE FROM travelling_reads USING this_cell WHERE restored_with IS NOT NULL)
 UPDATE this_cell SET restored_with = NULL, restored_to = NULL WHERE restored_with IS NOT NULL;
 
 -- name: note_places

@@ -61,8 +61,8 @@ SELECT file FROM datasets_of_all($2::bigint[]) WHERE dataset = $1
 UNION ALL SELECT child FROM links WHERE parent = $1 AND child = ANY($2::bigint[]);
 
 -- name: erased
-SELECT scope, name FROM unnest($1::text[], $2::text[]) wanted (scope, name) JOIN unsettled_dids USING (scope, name)
-WHERE state <> 'abandoned' AND state = 'erased';
+SELECT d.scope, d.name FROM unnest($1::text[], $2::text[]) wanted (scope, name), did_named(wanted.scope, wanted.name) d
+WHERE state = 'erased';
 
 -- name: accounts
 -- One that was removed still owns its data.

@@ -1,5 +1,8 @@
 """A take-over's changes. A lost site may take two nodes of every cell, so none waits for another."""
 
+from functools import partial
+
+from kestrel.catalogue.admin import draining
 from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.erasure import restore
@@ -29,8 +32,8 @@ async def doubt(tx: Tx, era: int, reached: WallTime, *, trusted: bool) -> None:
     await ledger.begin(tx, f"{_LOST} {era}{ledger.MISSING}", [], trusted=trusted)
     if tx.grid.cells:
         await mending.close(tx, [tx.grid.cell], reached)
-    elif not trusted:
-        await _withhold_access(tx)
+    else:
+        await _doubt_grid(tx, trusted=trusted)
 
 
 async def mend(first: Database) -> list[Lost]:
@@ -39,8 +42,7 @@ async def mend(first: Database) -> list[Lost]:
     closed = await first.read(mending.closure)
     if closed and (own := owed[0]):
         await mending.take_latest_grid(first, [cell for cell in first.grid.cells.values() if cell.id])
-        if not own.trusted:
-            await first.run(_withhold_access, long=True)
+        await first.run(partial(_doubt_grid, trusted=own.trusted), long=True)
     hidden = await mending.mend(first)
     if first.grid.cells and any(owed.values()):
         await first.run(claim)
@@ -51,7 +53,10 @@ async def _owed(tx: Tx) -> ledger.Restore | None:
     return next((one for one in (await ledger.uncompared(tx))[-1:] if one.replaced.startswith(_LOST)), None)
 
 
-async def _withhold_access(tx: Tx) -> None:
+async def _doubt_grid(tx: Tx, *, trusted: bool) -> None:
+    tx.events += [Event("store.draining", detail=note) for note in await draining.doubt_deaths(tx)]
+    if trusted:
+        return
     await access.revoke_all(tx)
     await access.enter_root(tx, passwords.WITHDRAWN)  # The comparison gives it another.
     await doubts.withhold_access(tx, await doubts.keys(tx))

@@ -48,7 +48,7 @@ $$;
 
 CREATE TABLE file_states (
     file     bigint PRIMARY KEY,
-    noted    boolean NOT NULL,  -- Some of its replicas have a row in `replica_notes`.
+    noted    boolean NOT NULL,  -- Some of its replicas have a row in `replica_notes`, or a path in `path_blocks`.
     replicas bytea NOT NULL,  -- 37 bytes each: incarnation 8, store 4, state 1, verified_at 8, read_at 8, keep_until 8.
     locks    bytea COMPRESSION lz4 NOT NULL,  -- 17 bytes each: rule 8, store 4, account 4, leaving 1.
     datasets bytea NOT NULL,  -- 8 bytes each. `contents` has the same pairs, to list a dataset.
@@ -102,9 +102,18 @@ CREATE INDEX ON early_paths (scope, name, store);
 CREATE INDEX early_paths_due ON early_paths (due) WHERE due IS NOT NULL;
 CREATE INDEX early_paths_written ON early_paths (account) WHERE bytes > 0;
 
+-- What `early_paths` sums to in other cells. Cell 0 has each one's word, and the others have all of that as cell 0's.
+CREATE TABLE unregistered_elsewhere (
+    account integer NOT NULL,
+    store   integer NOT NULL,
+    cell    integer NOT NULL,
+    bytes   bigint NOT NULL,
+    PRIMARY KEY (account, store, cell)
+);
+
 -- Paths that Kestrel did not write. Registering one and cleaning it up both insert its row, so only one of them wins.
 -- A row stays once its replica has gone, since the path was handed to deletion and cannot be registered. The exception
--- is what a drain forgets of a written-off file.
+-- is what a drain forgets of a written-off file. It lacks the packed claims: see `4_paths.sql`.
 CREATE TABLE claimed_paths (
     key        uuid NOT NULL,  -- The MD5 of the path.
     file       bigint,
@@ -230,9 +239,11 @@ WHERE kind <> 'file';
 -- store is a folder of another, those are the same bytes.
 CREATE FUNCTION files_at_like_paths(wanted text) RETURNS bigint[] LANGUAGE sql STABLE AS $$
     SELECT ARRAY(
-        SELECT file FROM claimed_paths WHERE file IS NOT NULL AND key = ANY(ARRAY(
-            SELECT md5(array_to_string(parts[n:], '/'))::uuid
-            FROM string_to_array(wanted, '/') parts, generate_subscripts(parts, 1) n))
+        SELECT file FROM (
+            SELECT array_agg(md5(array_to_string(parts[n:], '/'))::uuid) AS keys
+            FROM string_to_array(wanted, '/') parts, generate_subscripts(parts, 1) n) endings, claims_on(keys)
+        WHERE file IS NOT NULL
+        UNION SELECT * FROM packed_with_ending(wanted)
         UNION
         SELECT file FROM replica_notes
         WHERE path IS NOT NULL AND right(path, length(wanted) + 1) = '/' || wanted
@@ -277,7 +288,7 @@ CREATE TYPE file_columns AS (
     replicas bytea[], locks bytea[], datasets bytea[], keepers integer[], notes replica_notes[], written_off bigint[],
     uncounted bigint[], packed bigint[]);
 
--- Most files that are looked at are loose. For them one pass of each table's index is cheaper than a join, which
+-- The files with a loose state come first, in order. For them one pass of each table's index is cheaper than a join, which
 -- descends one of them for each file.
 CREATE FUNCTION look_at(wanted bigint[]) RETURNS file_columns LANGUAGE plpgsql STABLE AS $$
 DECLARE
@@ -295,23 +306,16 @@ BEGIN
                      array_agg(adler32) AS adler32s, array_agg(owner) AS owners, array_agg(state) AS states,
                      array_agg(keeper) AS keepers
                  FROM (SELECT * FROM dids WHERE id = ANY(s.ids) ORDER BY id) sorted) d;
-    IF cardinality(seen.names) = cardinality(wanted) THEN
-        RETURN seen;
+    IF cardinality(seen.ids) > coalesce(cardinality(seen.names), 0) THEN
+        SELECT array_agg(scope), array_agg(name), array_agg(bytes), array_agg(adler32), array_agg(owner), array_agg(state),
+            array_agg(keeper)
+        INTO seen.scopes, seen.names, seen.sizes, seen.adler32s, seen.owners, seen.states, seen.keepers
+        FROM (SELECT * FROM dids_of(seen.ids) ORDER BY id) sorted;
     END IF;
-    SELECT ids, scopes, names, sizes, adler32s, owners, states, replicas, locks, datasets, keepers,
-        CASE WHEN noted IS NOT NULL THEN ARRAY(SELECT n FROM replica_notes n WHERE n.file = ANY(noted)) END,
-        CASE WHEN noted IS NOT NULL THEN ARRAY(SELECT file FROM write_offs WHERE file = ANY(noted)) END, uncounted,
-        ARRAY(SELECT unnest(ids) EXCEPT SELECT unnest(seen.ids))
-    INTO seen
-    FROM (SELECT array_agg(file) AS ids, array_agg(replicas) AS replicas, array_agg(locks) AS locks,
-              array_agg(datasets) AS datasets, array_agg(file) FILTER (WHERE noted) AS noted,
-              array_agg(file) FILTER (WHERE NOT counted) AS uncounted
-          FROM (SELECT * FROM states_of(wanted) ORDER BY file) sorted) s,
-        LATERAL (SELECT array_agg(scope) AS scopes, array_agg(name) AS names, array_agg(bytes) AS sizes,
-                     array_agg(adler32) AS adler32s, array_agg(owner) AS owners, array_agg(state) AS states,
-                     array_agg(keeper) AS keepers
-                 FROM (SELECT * FROM dids_of(s.ids) ORDER BY id) sorted) d;
-    RETURN seen;
+    IF cardinality(wanted) > coalesce(cardinality(seen.ids), 0) THEN
+        seen := with_packed_files(seen, CASE WHEN seen.ids IS NULL THEN wanted ELSE ARRAY(SELECT unnest(wanted) EXCEPT SELECT unnest(seen.ids)) END);
+    END IF;
+    RETURN CASE WHEN seen.notes IS NULL THEN seen ELSE with_packed_paths(seen) END;
 END $$;
 
 -- Waits for the holds on `awaited`, in their order, and takes those on `tried` that are free. An advisory lock, unlike
@@ -360,11 +364,17 @@ $$;
 CREATE VIEW totals AS
 SELECT kind, subject, part, sum(files)::bigint AS files, sum(bytes)::bigint AS bytes FROM counters GROUP BY 1, 2, 3;
 
--- The suffix of a path that has the name which Kestrel would give this file, as after a restore. Otherwise empty.
-CREATE FUNCTION suffix_if_own(path text, file_name text) RETURNS text LANGUAGE sql IMMUTABLE AS $$
-    SELECT CASE WHEN split_part(path, '/', -1) = replace(left(file_name, 200), '/', '~') || suffix THEN suffix ELSE '' END
-    FROM substring(path FROM '\.[0-9a-f]{1,15}-[0-7][0-9a-f]{15}$') suffix
-$$;
+-- What Kestrel has added to a name in a path's last part, if anything. The same as `model.names.own_name`.
+CREATE FUNCTION tag_in_path(path text) RETURNS text LANGUAGE sql IMMUTABLE
+RETURN coalesce(substring(path FROM '\.[0-9a-f]{1,15}-[0-7][0-9a-f]{15}$'), (
+    SELECT part[1] FROM regexp_match(split_part(path, '/', -1), '^([0-9a-f]{1,15}-[89a-f][0-9a-f]{15}-([1-9][0-9]{0,2})\.)(.*)$') part
+    WHERE length(part[3]) = part[2]::int));
+
+-- The tag of a path that has the name which Kestrel would give this file, as after a restore. Otherwise empty.
+CREATE FUNCTION suffix_if_own(path text, file_name text) RETURNS text LANGUAGE sql IMMUTABLE
+RETURN (SELECT CASE WHEN split_part(path, '/', -1) = replace(CASE WHEN tag LIKE '.%' THEN left(file_name, 200) || tag
+        ELSE tag || left(file_name, 200) || right(substr(file_name, 201), 8) END, '/', '~') THEN tag ELSE '' END
+    FROM tag_in_path(path) tag);
 
 CREATE FUNCTION wall_now() RETURNS timestamptz LANGUAGE sql STABLE RETURN now();
 

@@ -146,14 +146,24 @@ CREATE TABLE stirred (
 ) WITH (autovacuum_vacuum_cost_delay = 0, autovacuum_vacuum_scale_factor = 0, autovacuum_vacuum_threshold = 1000,
     vacuum_truncate = false);
 
--- Every id under which a rule was ever accepted. A request can arrive after its repeat, for instance from an API
--- process that was paused, and must not bring back a rule that has ended meanwhile.
+-- Every id under which a rule was accepted, until `rules.keep_ids` after its end. A request can arrive after its
+-- repeat, for instance from an API process that was paused, and must not bring back a rule that has ended meanwhile.
 CREATE TABLE stated_rules (
-    uuid   uuid PRIMARY KEY,
+    uuid     uuid PRIMARY KEY,
     -- What was asked under each id, so that only that same request counts as a repeat. Unknown for earlier rules.
-    did    bigint,
-    digest bigint
+    did      bigint,
+    digest   bigint,
+    ended_at timestamptz  -- When its row in `rules` went, or else the upgrade that began to note that.
 );
+CREATE INDEX stated_rules_ended ON stated_rules (ended_at) WHERE ended_at IS NOT NULL;
+
+CREATE FUNCTION note_ended_ids() RETURNS trigger LANGUAGE plpgsql AS $$
+BEGIN
+    UPDATE stated_rules SET ended_at = catalogue_now() WHERE uuid = ANY(ARRAY(SELECT uuid FROM gone));
+    RETURN NULL;
+END $$;
+
+CREATE TRIGGER ended AFTER DELETE ON rules REFERENCING OLD TABLE AS gone EXECUTE FUNCTION note_ended_ids();
 
 -- `rules.stores`, turned round. An index on the array could not be read in pages.
 CREATE TABLE store_rules (rule bigint NOT NULL, store integer NOT NULL, PRIMARY KEY (store, rule));

@@ -33,6 +33,7 @@ CREATE INDEX tasks_free ON tasks (job, store, urgency, due) WHERE holder IS NULL
 CREATE INDEX tasks_held ON tasks (holder) WHERE holder IS NOT NULL;
 CREATE INDEX tasks_failing ON tasks (rule) WHERE attempts > 0;
 CREATE INDEX tasks_written ON tasks (store, written, id) WHERE job = 'copy';
+CREATE INDEX tasks_deletions ON tasks (store, since) WHERE job = 'reap';
 CREATE INDEX tasks_rule ON tasks (rule, store, sources) WHERE rule IS NOT NULL;
 
 CREATE TABLE workers (

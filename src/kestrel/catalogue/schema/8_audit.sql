@@ -90,9 +90,10 @@ CREATE TABLE dark_files (
 );
 CREATE INDEX dark_files_state ON dark_files (store, state, key);
 
--- The last part of a path, without the suffix that Kestrel gives to the paths that it writes.
+-- The last part of a path, without the tag that Kestrel gives to the paths that it writes.
 CREATE FUNCTION name_in_path(path text) RETURNS text LANGUAGE sql IMMUTABLE
-RETURN left(regexp_replace(split_part(path, '/', -1), '\.[0-9a-f]{1,15}-[0-7][0-9a-f]{15}$', ''), 200);
+RETURN (SELECT left(CASE WHEN tag LIKE '.%' THEN left(part, -length(tag)) ELSE substr(part, length(tag) + 1) END, 200)
+    FROM split_part(path, '/', -1) part, coalesce(tag_in_path(path), '') tag);
 CREATE INDEX dark_files_name ON dark_files (name_in_path(path));
 
 -- When a store last had a registration refused. Dark files that are older may be someone's only copy.

@@ -35,11 +35,11 @@ CREATE TABLE traffic_days (
     PRIMARY KEY (day, source, destination, activity)
 ) WITH (fillfactor = 80);
 
--- The copies that one transaction has recorded, until they are added to `link_totals` and `traffic_days`.
+-- The attempts that one transaction has ended, until they are added to `link_totals` and `traffic_days`.
 CREATE TABLE traffic_batches (
     id      bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY,
     at      timestamptz NOT NULL DEFAULT catalogue_now(),
-    carried jsonb NOT NULL  -- Arrays of a source, a destination, an activity, files and bytes.
+    carried jsonb NOT NULL  -- Arrays of a source, a destination, an activity, files, bytes, failures and the last error.
 ) WITH (vacuum_truncate = false);
 
 -- At each dataset's home. One that was never read has no row.
@@ -48,16 +48,29 @@ CREATE TABLE dataset_reads (
     reads     bigint NOT NULL,
     read_at   timestamptz NOT NULL,
     -- It seldom changes, so most updates write to no index.
-    magnitude smallint NOT NULL GENERATED ALWAYS AS (floor(2 * ln(reads::float8))) STORED
+    magnitude smallint NOT NULL GENERATED ALWAYS AS (floor(2 * ln(reads::float8))) STORED,
+    readers   integer[] NOT NULL DEFAULT '{}'  -- Up to 100 accounts. Whenever one joins, the latest go first.
 ) WITH (fillfactor = 80);
 CREATE INDEX dataset_reads_magnitude ON dataset_reads (magnitude);
 
--- What API processes have noted, and is yet to be added to `dataset_reads`.
+-- What API processes have noted, of any cell's datasets, and is yet to be added up.
 CREATE TABLE read_batches (
     id       bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY,
     at       timestamptz NOT NULL DEFAULT catalogue_now(),
     datasets bigint[] NOT NULL,
-    reads    bigint[] NOT NULL
+    reads    bigint[] NOT NULL,
+    readers  integer[]  -- Each one's account. A dataset comes once for each.
+) WITH (vacuum_truncate = false);
+
+-- Reads that a cell has added up for datasets of another. They go to that home by way of cell 0.
+CREATE TABLE travelling_reads (
+    id       bigint GENERATED ALWAYS AS IDENTITY,
+    home     integer NOT NULL,
+    datasets bigint[] NOT NULL,
+    reads    bigint[] NOT NULL,
+    read_at  timestamptz[] NOT NULL,
+    readers  integer[],
+    PRIMARY KEY (home, id)
 ) WITH (vacuum_truncate = false);
 
 -- The last batch of figures that each sender has added.

@@ -9,6 +9,7 @@ CREATE TABLE directory_runs (
     keys  bigint[] STORAGE MAIN COMPRESSION lz4 NOT NULL,
     cells integer[] STORAGE MAIN COMPRESSION lz4 NOT NULL
 ) WITH (toast_tuple_target = 128, autovacuum_vacuum_scale_factor = 0.02);
+ALTER TABLE directory_runs ALTER keys SET STATISTICS 0, ALTER cells SET STATISTICS 0;
 
 CREATE FUNCTION packed_claim(wanted bigint) RETURNS TABLE (cell integer) LANGUAGE sql STABLE AS $$
     SELECT cells[array_position(keys, wanted)] FROM directory_runs WHERE up_to >= wanted ORDER BY up_to LIMIT 1
@@ -65,8 +66,12 @@ CREATE UNIQUE INDEX directory_cells_once ON directory_cells ((true));
 CREATE TABLE vacant_names (name text PRIMARY KEY);
 
 -- In the directory's cells: the only cell that can have a path's row in `claimed_paths`. With no row, that is cell 0.
+-- A row with a negative store is of a content: see `content_cells.py`.
 CREATE TABLE path_cells (key uuid NOT NULL, store integer NOT NULL, cell integer NOT NULL, PRIMARY KEY (key, store));
 CREATE INDEX path_cells_at ON path_cells (store) WHERE store > 0;
+
+-- In cell 0: the cells whose adopted contents all have rows in `path_cells`, since that era began.
+CREATE TABLE entered_contents (cell integer PRIMARY KEY, era text NOT NULL);
 
 -- The latest rows of `path_cells` that were made for this cell's claims. A directory that lacks one has gone back.
 CREATE TABLE newest_paths (

@@ -7,11 +7,11 @@
 
 CREATE VIEW collection_dids AS SELECT * FROM dids WHERE kind::text <> 'file';
 
--- Nor is a name that is provisional, erased or abandoned, or a file that has a keeper.
-CREATE VIEW unsettled_dids AS SELECT * FROM dids WHERE state::text <> 'registered';
+-- Nor is a name that is provisional or abandoned, or a file that has a keeper.
+CREATE VIEW provisional_dids AS SELECT * FROM dids WHERE state::text = 'provisional';
 CREATE VIEW kept_dids AS SELECT * FROM dids WHERE keeper IS NOT NULL;
 
--- Half of the names. A search reads the others by `packed_names` or `packed_dids`.
+-- Half of the names. A search reads the others by `packed_names` or `live_packed_dids`.
 CREATE VIEW loose_names AS SELECT * FROM dids WHERE state IN ('provisional', 'registered');
 
 CREATE VIEW collating AS
@@ -48,6 +48,10 @@ CREATE FUNCTION live_dids(wanted bigint[]) RETURNS SETOF dids LANGUAGE sql STABL
     SELECT * FROM dids_of(wanted) WHERE state::text IN ('provisional', 'registered')
 $$;
 
+CREATE FUNCTION live_packed_dids(wanted bigint[]) RETURNS SETOF dids LANGUAGE sql STABLE AS $$
+    SELECT * FROM packed_dids(wanted) WHERE state::text = 'registered'
+$$;
+
 CREATE FUNCTION live_named(of_scope text, own_name text) RETURNS SETOF dids LANGUAGE sql STABLE AS $$
     SELECT * FROM did_named(of_scope, own_name) WHERE state::text <> 'erased'
 $$;
@@ -71,6 +75,15 @@ CREATE FUNCTION last_ids(first_id bigint, last_id bigint, most bigint) RETURNS T
     ORDER BY id DESC LIMIT most
 $$;
 
+CREATE FUNCTION erased_between(first_id bigint, last_id bigint) RETURNS TABLE (id bigint) LANGUAGE sql STABLE AS $$
+    SELECT id FROM dids WHERE id BETWEEN first_id AND last_id AND state::text = 'erased'
+    UNION ALL SELECT * FROM listed_files('erased', 0, first_id, last_id)
+$$;
+
+-- For what must read every name anyway.
+CREATE VIEW all_erased AS
+SELECT id FROM dids WHERE state::text = 'erased' UNION ALL SELECT unnest(files) FROM file_runs WHERE list = 'erased';
+
 -- A DID that is or was registered, after which none in the range is.
 CREATE FUNCTION last_registered(first_id bigint, last_id bigint) RETURNS TABLE (id bigint) LANGUAGE sql STABLE AS $$
     (SELECT id FROM dids WHERE id BETWEEN first_id AND last_id AND state::text = 'registered' ORDER BY id DESC LIMIT 1)
@@ -82,11 +95,14 @@ $$;
 CREATE FUNCTION page_of_births(after_id bigint, since timestamptz, most bigint) RETURNS TABLE (id bigint) LANGUAGE sql STABLE AS $$
     (SELECT id FROM dids WHERE id > after_id AND created_at > since AND state::text IN ('provisional', 'registered')
      ORDER BY id LIMIT most)
-    UNION (SELECT p.id FROM packed_ids(after_id + 1, 9223372036854775807) p, live_did(p.id) WHERE created_at > since LIMIT most)
+    UNION (SELECT p.id FROM (
+            SELECT block FROM pack_places b WHERE block >= after_id >> 7
+                AND EXISTS (SELECT FROM packs WHERE pack = ANY(b.packs) AND since < ANY(births) OFFSET 0) ORDER BY block OFFSET 0) young,
+        packed_ids(greatest(after_id + 1, block << 7), block << 7 | 127) p, live_did(p.id) WHERE created_at > since LIMIT most)
     ORDER BY id LIMIT most
 $$;
 
--- For searches: the packed names after one, from about `low` to about `high`. They are quickest by `last_name` and `name`.
+-- For searches: the live packed names after one, from about `low` to about `high`. They are quickest by `last_name` and `name`.
 -- Only in the C locale do the names that begin alike lie together.
 CREATE FUNCTION packed_names(of_scope text, after_name text, low text, high text)
 RETURNS TABLE (last_name text, id bigint, created_at timestamptz, bytes bigint, adler32 bigint, owner integer, kind did_kind,
@@ -98,7 +114,7 @@ RETURNS TABLE (last_name text, id bigint, created_at timestamptz, bytes bigint, 
             (SELECT last_name FROM packs WHERE scope = of_scope AND last_name >= high AND (TABLE collating)
              ORDER BY scope, last_name LIMIT 1),
             (SELECT last_name FROM packs WHERE scope = of_scope ORDER BY scope DESC, last_name DESC LIMIT 1))
-        AND name > after_name AND NOT EXISTS (SELECT FROM dids WHERE id = d.id OFFSET 0)
+        AND name > after_name AND state = 'registered' AND NOT EXISTS (SELECT FROM dids WHERE id = d.id OFFSET 0)
 $$;
 
 -- The scope's next so many names but the abandoned, in order.
@@ -204,26 +220,28 @@ CREATE FUNCTION page_of_shared(after_file bigint, most bigint) RETURNS TABLE (fi
     ORDER BY file LIMIT most
 $$;
 
--- From three columns of a state.
-CREATE FUNCTION replicas_in(of_file bigint, noted boolean, replicas bytea)
+-- From three columns of a state. A packed path is found more quickly with the file's name.
+CREATE FUNCTION replicas_in(of_file bigint, noted boolean, replicas bytea, scope text = NULL, name text = NULL)
 RETURNS TABLE (file bigint, incarnation bigint, store integer, state replica_state, verified_at timestamptz,
     read_at timestamptz, keep_until timestamptz, cached_at timestamptz, path text, packed bytea) LANGUAGE sql STABLE AS $$
     SELECT of_file, r.*,
         CASE WHEN noted THEN (SELECT cached_at FROM replica_notes n WHERE (n.file, n.incarnation) = (of_file, r.incarnation)) END,
-        CASE WHEN noted THEN (SELECT path FROM replica_notes n WHERE (n.file, n.incarnation) = (of_file, r.incarnation)) END,
+        CASE WHEN noted THEN coalesce((SELECT path FROM replica_notes n WHERE (n.file, n.incarnation) = (of_file, r.incarnation)),
+            (SELECT path FROM packed_paths(of_file, scope, name) p WHERE p.incarnation = r.incarnation)) END,
         replicas
     FROM unpacked_replicas(replicas) r
 $$;
 
 -- These five read every pack. They are for questions in SQL, and for what must read every file anyway.
+-- Once packing has emptied a loose table, a join would compare each packed file with all its new rows.
 
 CREATE VIEW all_dids AS
 SELECT * FROM dids
-UNION ALL SELECT d.* FROM packs, dids_in(pack, ids) d WHERE NOT EXISTS (SELECT FROM dids WHERE id = d.id);
+UNION ALL SELECT d.* FROM packs, dids_in(pack, ids) d WHERE NOT EXISTS (SELECT FROM dids WHERE id = d.id OFFSET 0);
 
 CREATE VIEW all_states AS
 SELECT * FROM file_states
-UNION ALL SELECT f.* FROM packs, states_in(pack, ids) f WHERE NOT EXISTS (SELECT FROM file_states WHERE file = f.file);
+UNION ALL SELECT f.* FROM packs, states_in(pack, ids) f WHERE NOT EXISTS (SELECT FROM file_states WHERE file = f.file OFFSET 0);
 
 CREATE VIEW names AS
 SELECT id, created_at, bytes, adler32, owner, kind, state, guid, md5, scope, name
@@ -245,11 +263,15 @@ CREATE FUNCTION replicas_between(first_file bigint, last_file bigint) RETURNS SE
     SELECT r.* FROM states_between(first_file, last_file) f, replicas_in(f.file, f.noted, f.replicas) r
 $$;
 
--- Most files that have no replica at the store are passed over without being unpacked.
-CREATE FUNCTION replicas_at(wanted integer, first_file bigint, last_file bigint) RETURNS SETOF replicas
+-- With their files' names. Most files that have no replica at the store are passed over without being unpacked.
+-- Only a full join can be hashed under pinned plans.
+CREATE FUNCTION replicas_at(wanted integer, first_file bigint, last_file bigint) RETURNS TABLE (file bigint, incarnation bigint,
+    state replica_state, verified_at timestamptz, path text, scope text, name text, bytes bigint, adler32 bigint)
 LANGUAGE sql STABLE AS $$
-    SELECT r.* FROM (SELECT ARRAY(SELECT * FROM files_at(wanted, first_file, last_file)) AS files OFFSET 0) there,
-        replicas_of_all(files) r
+    SELECT r.file, incarnation, r.state, verified_at, path, scope, name, bytes, adler32
+    FROM (SELECT ARRAY(SELECT * FROM files_at(wanted, first_file, last_file)) AS files OFFSET 0) there,
+        LATERAL (SELECT * FROM states_of(files) FULL JOIN dids_of(files) ON file = id OFFSET 0) f,
+        replicas_in(f.file, noted, replicas, scope, name) r
     WHERE store = wanted
 $$;
 
@@ -262,8 +284,12 @@ CREATE FUNCTION locks_of_all(wanted bigint[]) RETURNS SETOF locks LANGUAGE sql S
 $$;
 
 -- What a look-up needs beside a state. `paths` are those that Kestrel did not choose, and `hidden` are kept from readers for now.
-CREATE FUNCTION listing_of(of_file bigint, noted boolean) RETURNS TABLE (paths jsonb, hidden bigint[]) LANGUAGE sql STABLE AS $$
-    SELECT CASE WHEN noted THEN (SELECT jsonb_agg(jsonb_build_array(incarnation, path)) FROM replica_notes WHERE file = of_file) END,
+-- It is quicker with the file's name.
+CREATE FUNCTION listing_of(of_file bigint, noted boolean, scope text = NULL, name text = NULL)
+RETURNS TABLE (paths jsonb, hidden bigint[]) LANGUAGE sql STABLE AS $$
+    SELECT CASE WHEN noted THEN (SELECT jsonb_agg(jsonb_build_array(incarnation, path)) FROM (
+            SELECT incarnation, path FROM packed_paths(of_file, scope, name)
+            UNION ALL SELECT incarnation, path FROM replica_notes WHERE file = of_file) either) END,
         -- The least file is asked for once, and spares most probes.
         CASE WHEN of_file >= (SELECT min(file) FROM outages)
             THEN ARRAY(SELECT incarnation FROM outages WHERE file = of_file AND until > catalogue_now()) END
@@ -276,7 +302,8 @@ CREATE FUNCTION looked_up(of_scope text, own_name text) RETURNS TABLE (kind did_
         SELECT * FROM (
             SELECT kind, id, bytes, adler32, md5, guid, state, NULL::integer AS pack, NULL::integer AS slot
             FROM dids WHERE scope = of_scope AND name = own_name AND state <> 'abandoned'
-            UNION ALL SELECT 'file', ids[n], sizes[n], adler32s[n] + 2147483648, uuid_send(md5s[n]), guids[n], 'registered', pack, n FROM (
+            UNION ALL SELECT 'file', ids[n], sizes[n], adler32s[n] + 2147483648, uuid_send(md5s[n]), guids[n],
+                packed_did_state(erased[n]), pack, n FROM (
                 SELECT *, array_position(names, own_name) AS n FROM packs
                 WHERE scope = of_scope AND last_name >= own_name ORDER BY scope, last_name LIMIT 1) p
             WHERE n IS NOT NULL) either
@@ -378,11 +405,13 @@ CREATE FUNCTION faults_of_packs(first_file bigint, last_file bigint) RETURNS TAB
         unnest(ARRAY[
             CASE WHEN p.id IS DISTINCT FROM (SELECT id FROM pack_for(d.scope, d.name)) THEN 'name' END,
             CASE WHEN EXISTS (SELECT FROM dids WHERE id = p.id OFFSET 0)
-                = EXISTS (SELECT FROM run_for('owned', d.owner, p.id) WHERE p.id = ANY(files)) THEN 'owner' END]) way
+                = EXISTS (SELECT FROM run_for(CASE d.state WHEN 'erased' THEN 'erased' ELSE 'owned'::file_list END,
+                    CASE d.state WHEN 'erased' THEN 0 ELSE d.owner END, p.id) WHERE p.id = ANY(files)) THEN 'owner' END]) way
     WHERE way IS NOT NULL
     UNION ALL SELECT unnest(ARRAY(
         SELECT unnest(files) EXCEPT SELECT file FROM datasets_of_all(files) WHERE list = 'members' AND dataset = subject
-        EXCEPT SELECT id FROM dids_of(files) WHERE list = 'owned' AND owner = subject AND state = 'registered')), list::text
+        EXCEPT SELECT id FROM dids_of(files)
+        WHERE list = 'owned' AND owner = subject AND state = 'registered' OR list = 'erased' AND state = 'erased')), list::text
     FROM file_runs WHERE up_to + 0 BETWEEN first_file AND last_file AND list <> 'shared'
 $$;
 

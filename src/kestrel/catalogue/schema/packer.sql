@@ -50,13 +50,17 @@ BEGIN
     PERFORM count(pg_advisory_xact_lock(id)) FROM (SELECT id FROM unnest(wanted) id ORDER BY id) sorted;
     WITH named AS (
         INSERT INTO dids SELECT d.* FROM packs_of(wanted), dids_in(pack, files) d
-        WHERE NOT EXISTS (SELECT FROM dids WHERE id = d.id OFFSET 0) RETURNING id, owner),
+        WHERE NOT EXISTS (SELECT FROM dids WHERE id = d.id OFFSET 0) RETURNING id, owner, state),
     stated AS (
         INSERT INTO file_states SELECT f.* FROM packs_of(wanted), states_in(pack, files) f
         WHERE NOT EXISTS (SELECT FROM file_states WHERE file = f.file OFFSET 0))
-    SELECT array_agg(owner::bigint) AS owners, array_agg(id) AS ids INTO thawed FROM named;
+    SELECT array_agg(owner::bigint) AS owners, array_agg(id) AS ids, array_agg(id) FILTER (WHERE state = 'erased') AS erased
+    INTO thawed FROM named;
     IF thawed.ids IS NOT NULL THEN
         PERFORM FROM leave_runs('owned', thawed.owners, thawed.ids);
+    END IF;
+    IF thawed.erased IS NOT NULL THEN
+        PERFORM FROM leave_runs('erased', array_fill(0::bigint, ARRAY[cardinality(thawed.erased)]), thawed.erased);
     END IF;
 END $$;
 
@@ -121,18 +125,19 @@ BEGIN
             array_agg(created_at ORDER BY name) AS births, array_agg(bytes ORDER BY name) AS sizes,
             array_agg((adler32 - 2147483648)::int ORDER BY name) AS adler32s, array_agg(owner ORDER BY name) AS owners,
             array_agg(guid ORDER BY name) AS guids, array_agg(encode(md5, 'hex')::uuid ORDER BY name) AS md5s,
-            array_agg(inherited ORDER BY name) AS heirships, array_agg(noted ORDER BY name) AS noted,
+            CASE WHEN count(inherited) > 0 THEN array_agg(inherited ORDER BY name) END AS heirships, array_agg(noted ORDER BY name) AS noted,
             array_agg(replicas ORDER BY name) AS replicas, array_agg(locks ORDER BY name) AS locks,
-            array_agg(datasets ORDER BY name) AS datasets
+            array_agg(datasets ORDER BY name) AS datasets,
+            CASE WHEN bool_or(state = 'erased') THEN array_agg(state = 'erased' ORDER BY name) END AS erased
         FROM (SELECT *, (row_number() OVER (ORDER BY name) - 1) * ((count(*) OVER () - 1) / largest + 1) / count(*) OVER () AS piece
               FROM whole) cut
         GROUP BY piece),
     names_written AS (
-        INSERT INTO packs SELECT pack, scope, last_name, ids, names, births, sizes, adler32s, owners, guids, md5s, heirships
+        INSERT INTO packs SELECT pack, scope, last_name, ids, names, births, sizes, adler32s, owners, guids, md5s, heirships, erased
         FROM pieces WHERE named <> '{}'
-        ON CONFLICT (pack) DO UPDATE SET (last_name, ids, names, births, sizes, adler32s, owners, guids, md5s, heirships) = (
+        ON CONFLICT (pack) DO UPDATE SET (last_name, ids, names, births, sizes, adler32s, owners, guids, md5s, heirships, erased) = (
             excluded.last_name, excluded.ids, excluded.names, excluded.births, excluded.sizes, excluded.adler32s,
-            excluded.owners, excluded.guids, excluded.md5s, excluded.heirships)),
+            excluded.owners, excluded.guids, excluded.md5s, excluded.heirships, excluded.erased)),
     states_written AS (
         INSERT INTO pack_states SELECT pack, noted, replicas, locks, datasets FROM pieces
         ON CONFLICT (pack) DO UPDATE
@@ -157,14 +162,15 @@ BEGIN
     END LOOP;
 END $$;
 
--- Of the next so many loose files, those that have not changed since `idle_since` and wait for nothing. Files of one
--- dataset come together. `last_seen` is NULL at the end.
+-- Of the next so many loose files, those that have not changed since `idle_since` and wait for nothing, and the erased
+-- that have no replica left. Files of one dataset come together. `last_seen` is NULL at the end.
 CREATE FUNCTION idle_files(after_file bigint, most integer, idle_since timestamptz, OUT last_seen bigint, OUT idle bigint[])
 LANGUAGE sql STABLE AS $$
-    SELECT max(file), coalesce(array_agg(file ORDER BY datasets, file) FILTER (WHERE replicas <> '' AND (
+    SELECT max(file), coalesce(array_agg(file ORDER BY datasets, file) FILTER (WHERE CASE WHEN replicas = '' THEN
+        locks = '' AND (SELECT state = 'erased' AND created_at <= idle_since FROM did(file)) ELSE (
         SELECT bool_and(state = 'available' AND coalesce(greatest(verified_at, read_at), '-infinity') <= idle_since)
             AND array_agg(store) @> ARRAY(SELECT store FROM unpacked_locks(locks))
-        FROM unpacked_replicas(replicas))), '{}')
+        FROM unpacked_replicas(replicas)) END), '{}')
     FROM (SELECT * FROM file_states WHERE file > after_file ORDER BY file LIMIT most) page
 $$;
 
@@ -190,7 +196,7 @@ BEGIN
             -- A packed file is `counted`. One of 0.5 becomes so only by a change, which most never have.
             AND (counted OR NOT EXISTS (SELECT FROM kept_waiting(ARRAY[f.file]) OFFSET 0))
             AND NOT EXISTS (SELECT FROM dids WHERE id = f.file
-                            AND (state <> 'registered' OR keeper IS NOT NULL OR created_at > idle_since
+                            AND (state NOT IN ('registered', 'erased') OR keeper IS NOT NULL OR created_at > idle_since
                                  OR length(md5) <> 16 OR adler32 >> 32 <> 0) OFFSET 0)
             AND NOT EXISTS (SELECT FROM contents WHERE file = f.file AND joined_at > idle_since OFFSET 0)),
     reserved AS MATERIALIZED (
@@ -211,7 +217,8 @@ BEGIN
     PERFORM set_config('kestrel.packing', '', true);
 
     PERFORM join_runs('members', joins.datasets, joins.files, joins.times);
-    PERFORM join_runs('owned', array_agg(owner::bigint), array_agg(id), NULL) FROM unnest(named);
+    PERFORM join_runs('owned', array_agg(owner::bigint), array_agg(id), NULL) FROM unnest(named) WHERE state = 'registered';
+    PERFORM join_runs('erased', array_agg(0::bigint), array_agg(id), NULL) FROM unnest(named) WHERE state = 'erased';
     PERFORM join_runs('shared', array_agg(0::bigint), array_agg(file), NULL) FROM unnest(stated) WHERE length(datasets) > 8;
 
     -- A new name goes to the pack that would have it, or else to its scope's last.
@@ -224,5 +231,9 @@ BEGIN
         GROUP BY 1, 2)
     SELECT array_agg(w.id) AS ids, array_agg(w.pack) AS packs INTO moved FROM targets t, write_pack(t.pack, t.named, t.stated) w;
     PERFORM place_files(moved.ids, moved.packs);
+    PERFORM pack_paths(block, ids, ARRAY(SELECT incarnation FROM unnest(replicas) one, unpacked_replicas(one))) FROM (
+        SELECT file >> 6 AS block, array_agg(file) AS ids, array_agg(replicas) AS replicas, bool_or(noted) AS noted
+        FROM unnest(stated) GROUP BY 1) blocks
+    WHERE noted OR EXISTS (SELECT FROM path_blocks WHERE block = blocks.block OFFSET 0);
     RETURN cardinality(taken);
 END $$;

@@ -9,14 +9,15 @@ RETURN CASE jsonb_array_length(clauses) WHEN 1 THEN clauses -> 0 ->> 'expression
 CREATE FUNCTION attributes_in(clauses jsonb, weight text) RETURNS text LANGUAGE sql IMMUTABLE
 RETURN coalesce(weight, '') || ' ' || jsonb_path_query_array(clauses, '$[*].apart_by')::text;
 
-CREATE TABLE rule_scopes (rule bigint PRIMARY KEY, scope text NOT NULL);
+CREATE TABLE rule_scopes (rule bigint PRIMARY KEY, scope text NOT NULL, kind did_kind);
+CREATE INDEX rule_scopes_kind ON rule_scopes (kind, rule);
 CREATE INDEX rule_scopes_scope ON rule_scopes (scope, rule);
 
 CREATE FUNCTION note_rule_scopes() RETURNS trigger LANGUAGE plpgsql AS $$
 BEGIN
     IF TG_OP = 'INSERT' THEN
-        INSERT INTO rule_scopes SELECT r.id, d.scope FROM changed r, did(r.did) d
-        ON CONFLICT (rule) DO UPDATE SET scope = excluded.scope;
+        INSERT INTO rule_scopes SELECT r.id, d.scope, d.kind FROM changed r, did(r.did) d
+        ON CONFLICT (rule) DO UPDATE SET scope = excluded.scope, kind = excluded.kind;
     ELSE
         DELETE FROM rule_scopes WHERE rule = ANY(ARRAY(SELECT id FROM changed));
     END IF;

@@ -13,6 +13,7 @@ from datetime import timedelta
 from functools import partial
 from typing import NamedTuple
 
+from kestrel.catalogue.cells import bulletins
 from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.db.interleaving import interleaved
 from kestrel.catalogue.db.statements import statements_beside
@@ -22,7 +23,7 @@ from kestrel.catalogue.grid import settings
 from kestrel.catalogue.views import history
 from kestrel.catalogue.views.history import Happening
 from kestrel.decisions.stores.store_kinds import longest_overrun
-from kestrel.model.errors import CursorExpired, InvalidObject
+from kestrel.model.errors import CursorExpired, InvalidObject, ServiceUnavailable
 from kestrel.model.events import Event
 from kestrel.net.clock import clock
 
@@ -76,8 +77,21 @@ def _no_cursor(text: str) -> InvalidObject:
 
 
 async def now(db: Database) -> str:
-    """A cursor before every event that has yet to be committed, in any cell."""
-    return _spelt(await db.everywhere(lambda cell: cell.read(head)))
+    """A cursor before every event that has yet to be committed, in any cell.
+
+    In one that is away, it lies some seconds before that went.
+    """
+
+    async def head_of(own: Database) -> Cursor:
+        try:
+            return await own.read(head)
+        except ServiceUnavailable:
+            told = await db.cell(0).read(partial(bulletins.last, cell=own.grid.cell)) if own.grid.cell else None
+            if not (told and told.head):
+                raise
+            return _parse_cursor(told.head)
+
+    return _spelt(await db.everywhere(head_of))
 
 
 async def read(db: Database, after: str | None, limit: int) -> Page:

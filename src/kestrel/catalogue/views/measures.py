@@ -1,9 +1,9 @@
 """Reads the cluster's measures. They come from running totals and queues, never from a scan of files."""
 
-import math
-from collections.abc import Collection
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from dataclasses import replace
 from datetime import timedelta
+from functools import partial
 
 from kestrel.catalogue.admin import drain_reports
 from kestrel.catalogue.audit import findings
@@ -11,13 +11,14 @@ from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.filling import fills
-from kestrel.catalogue.policy import quotas, subscriptions
+from kestrel.catalogue.policy import subscriptions
 from kestrel.catalogue.queues import recalls
 from kestrel.catalogue.queues.workers import SILENCE
 from kestrel.catalogue.restoring import reports
 from kestrel.catalogue.views import machines, overview, webhooks
 from kestrel.decisions.deletion.dooming import RECALLING
 from kestrel.model.counts import Occupancy
+from kestrel.model.funds import Fund
 from kestrel.model.measures import (
     Amount,
     Blockage,
@@ -105,14 +106,27 @@ async def survey(tx: Tx) -> Survey:
 async def survey_all(db: Database) -> Survey:
     """What can be read only from all cells together."""
     audits = await findings.of_all(db, db.grid.stores.values())
-    return Survey(quotas=await db.read(_quotas), audits=audits)
+    limited = await db.read(_limited)
+    drawn = await db.everywhere(lambda each: each.read(partial(_drawn, limited=limited)))
+    return Survey(quotas=_uses(limited, drawn.values()), audits=audits)
 
 
 async def _quotas(tx: Tx) -> list[QuotaUse]:
-    budgets = await quotas.budgets(tx, await tx.column(SQL.limited_accounts), with_held=True)
+    limited = await _limited(tx)
+    return _uses(limited, [await _drawn(tx, limited)])
+
+
+async def _limited(tx: Tx) -> dict[Fund, str]:
+    """The finite limits, each with its account's name."""
+    return {Fund.of_limit(tx.grid, *limit): name for name, *limit in await tx.rows(SQL.finite_limits)}
+
+
+async def _drawn(tx: Tx, limited: Collection[Fund]) -> Sequence[int]:
+    return await tx.value(SQL.drawn, list(limited)) if limited else ()
+
+
+def _uses(limited: Mapping[Fund, str], by_cell: Iterable[Sequence[int]]) -> list[QuotaUse]:
     return [
-        QuotaUse(budget.account, limit.expression, limit.used, int(limit.bytes))
-        for budget in budgets.values()
-        for limit in budget.limits
-        if limit.bytes < math.inf
+        QuotaUse(name, fund.expression, sum(drawn), fund.whole or 0)
+        for (fund, name), *drawn in zip(limited.items(), *by_cell, strict=True)
     ]

@@ -72,8 +72,14 @@ FROM (SELECT subscription, count(*) AS matches, min(error) AS error FROM matches
       WHERE due IS NOT NULL AND error IS NOT NULL GROUP BY 1) m
 JOIN live_subscriptions s ON s.id = m.subscription ORDER BY m.matches DESC, s.id;
 
--- name: limited_accounts
-SELECT DISTINCT account FROM limits WHERE bytes IS NOT NULL;
+-- name: finite_limits
+SELECT name, account, expression, bytes FROM limits JOIN accounts ON id = account WHERE bytes IS NOT NULL ORDER BY 2, 3;
+
+-- name: drawn
+-- On each of those limits. One row, since a single process adds up the answers of all cells.
+SELECT ARRAY(SELECT drawn_by(payer, stores, true)
+             FROM ROWS FROM (jsonb_to_recordset($1) AS (payer integer, stores integer[])) WITH ORDINALITY c (payer, stores, place)
+             ORDER BY place);
 
 -- name: being_drained
 SELECT name FROM drains JOIN stores ON id = store WHERE NOT emptied;

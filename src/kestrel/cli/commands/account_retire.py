@@ -8,7 +8,7 @@ from kestrel.cli.commands.account import account
 from kestrel.client import route
 from kestrel.model.errors import UnsupportedOperation
 
-LISTED = {"membership": "Memberships ended", "quota": "Heir's new limits", "scope": "Scopes"}
+LISTED = {"membership": "Memberships ended", "quota": "New limits", "scope": "Scopes"}
 COUNTED = ("rules", "subscriptions", "collections", "files")
 SILENCE = 600  # One step reads every collection.
 
@@ -18,7 +18,7 @@ SILENCE = 600  # One step reads every collection.
 @click.option("--heir", required=True, metavar="ACCOUNT", help="Who gets the rules, scopes, data and quota.")
 @click.option("--dry-run", is_flag=True, help="Show what would move, and change nothing.")
 def retire(name: str, heir: str, dry_run: bool) -> None:
-    """Shut out someone who has left, and hand all that is theirs to an heir.
+    """Shut out someone who has left, and hand all that is theirs to another account.
 
     Rules keep their ids and no data moves. If it is interrupted, run it again.
     """

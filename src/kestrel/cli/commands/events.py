@@ -71,7 +71,7 @@ class _Reader:
 
 
 def _find_now(reader: _Reader) -> None:
-    """It needs every cell. To wait for one would pass over the events that the others have meanwhile."""
+    """To wait for a cell would pass over the events that the others have meanwhile."""
     client, warned = connect(), False
     usual, client.patience = client.patience, 0
     while reader.cursor == "now":
@@ -79,7 +79,7 @@ def _find_now(reader: _Reader) -> None:
             reader.page()
         except ServiceUnavailable as error:
             if error.details.get("cell"):
-                advice = "Without a cursor, following can begin only while every cell answers."
+                advice = "Without a cursor, following can begin only once that cell answers."
                 raise ServiceUnavailable(f"{error.message} {advice}", **error.details) from None
             if not warned:
                 output.warn(f"{error.message} Still trying. Events will be followed from when it answers.")

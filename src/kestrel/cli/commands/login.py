@@ -14,7 +14,7 @@ from kestrel.client.profile import login_file
 @cli.command()
 @click.argument("urls", metavar="URL...", nargs=-1, required=True)
 @click.option("--username", "-u", help="Sign in with a password, even if the server has an issuer.")
-@click.option("--issuer", help="Where to sign in, if not at the server's first issuer: its URL, or a part of that.")
+@click.option("--issuer", help="Where to sign in, if not at the server's first issuer: its URL, or some of that.")
 @click.option("--account", help="A group account to act as.")
 @password_option
 @click.option("--token-file", type=click.Path(dir_okay=False, path_type=Path), help="Use this OpenID Connect token.")

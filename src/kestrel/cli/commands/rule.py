@@ -15,6 +15,7 @@ from kestrel.model.directory import SHORT_ID as SHORT_ID
 from kestrel.model.names import Did
 from kestrel.model.units import format_duration
 
+STATES = "ok", "replicating", "stuck", "suspended", "waiting_approval"
 STILL_OPEN = "Its DID, or something beneath, is still open."
 
 timeout_option = click.option("--timeout", type=DURATION, help="Give up waiting after this long, with exit code 75.")
@@ -32,7 +33,7 @@ def rule() -> None:
 @click.argument("did", type=DID, metavar="[DID]", required=False)
 @click.option("--account", help="Whose rules. Without a DID, the default is your own.")
 @click.option("--all", "everyone", is_flag=True, help="Everyone's rules.")
-@click.option("--state", type=click.Choice(["ok", "replicating", "stuck", "suspended"], case_sensitive=False))
+@click.option("--state", type=click.Choice(STATES, case_sensitive=False))
 @click.option("--limit", type=click.IntRange(min=1), help="Stop after this many.")
 def list_rules(did: Did | None, account: str | None, everyone: bool, state: str | None, limit: int | None) -> None:
     """List your rules, or those on a DID."""
@@ -92,7 +93,7 @@ def _describe(one: Rule) -> None:
             "Then": f"{one.did} is ERASED" if one.erases else None,
         }
     )
-    if one.state != "OK":
+    if one.state not in ("OK", "WAITING_APPROVAL"):
         output.say(f"\nTo see what it waits for: kestrel rule explain {one.id[:SHORT_ID]}")
 
 

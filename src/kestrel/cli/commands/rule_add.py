@@ -88,6 +88,7 @@ def report(placed: Placement, headline: str, dry_run: bool, wait: bool, timeout:
 @click.argument("did", type=DID, metavar="DID")
 @sentence_argument
 @click.option("--lifetime", type=DURATION_TEXT, help="End the rule after this long. The last copy stays.")
+@click.option("--ask-approval", is_flag=True, default=None, help="Wait for that even if no store requires it.")
 @term_options
 def add(did: Did, sentence: str | None, wait: bool, timeout: timedelta | None, yes: bool, **options: Any) -> None:
     """Ask for copies of a file, dataset or container.
@@ -122,7 +123,7 @@ def add(did: Did, sentence: str | None, wait: bool, timeout: timedelta | None, y
         return
     if options["dry_run"]:
         placed.id = None
-    subject = f"Rule {placed.id} keeps" if placed.id else "Would keep"
+    subject = f"Rule {placed.id} {'asks to keep' if placed.waits else 'keeps'}" if placed.id else "Would keep"
     if sentence is None:
         until = f", for {format_duration(parse_duration(options['lifetime']))}" if options["lifetime"] else ""
         copies = output.plural(options["copies"] or 1, "copy", "copies")

@@ -42,6 +42,7 @@ def _describe(why: dict[str, Any]) -> None:
                 "Since": output.when(group["since"]),
                 "Rate": group.get("rate") and f"{output.size(round(group['rate']))}/s",
                 "Limit": group.get("limit"),
+                "Expected start": output.when(group.get("expected_start")),
                 "At fault": group["at_fault"],
                 "Error": group["error"],
                 "Attempts": group["attempts"] or None,

@@ -6,7 +6,7 @@ from kestrel.client import route
 
 @cli.group()
 def scope() -> None:
-    """List and add scopes: the part of a name before the colon."""
+    """List and add scopes, which stand before the colon in a name."""
 
 
 @scope.command("list")

@@ -27,6 +27,12 @@ def search(pattern: str, conditions: tuple[str, ...], kind: str) -> None:
 
     For example: kestrel search 'demo:run*' stream=muon 'energy>=13'. In names and values, * stands for any text.
     """
+    scope, wanted = read_query(pattern, conditions)
+    no_collection = "No dataset or container matches. To find files, add --type file."
+    list_matches([scope], kind, wanted, empty=no_collection if kind == "collection" else "Nothing matches.")
+
+
+def read_query(pattern: str, conditions: tuple[str, ...]) -> tuple[str, dict[str, str]]:
     scope, _, name = pattern.partition(":")
     wanted = {"name": name or "*"}
     for text in conditions:
@@ -35,8 +41,7 @@ def search(pattern: str, conditions: tuple[str, ...], kind: str) -> None:
         if (key := found[1].strip() + _SUFFIXES[found[2]]) in wanted:
             raise click.UsageError(f"{text!r} repeats a condition on {found[1]}.")
         wanted[key] = found[3].strip()
-    no_collection = "No dataset or container matches. To find files, add --type file."
-    list_matches([scope], kind, wanted, empty=no_collection if kind == "collection" else "Nothing matches.")
+    return scope, wanted
 
 
 def list_matches(scopes: list[str], kind: str, wanted: dict[str, str], *, empty: str) -> None:
@@ -44,7 +49,7 @@ def list_matches(scopes: list[str], kind: str, wanted: dict[str, str], *, empty:
         (
             {"did": f"{scope}:{one['name']}", "type": one["did_type"], "files": one["length"], "bytes": one["bytes"]}
             for scope in scopes
-            for one in _matches(scope, kind, wanted)
+            for one in matches(scope, kind, wanted)
         ),
         ["did", "type", "files", "size"],
         lambda one: [one["did"], one["type"].lower(), one["files"], output.size(one["bytes"])],
@@ -52,7 +57,7 @@ def list_matches(scopes: list[str], kind: str, wanted: dict[str, str], *, empty:
     )
 
 
-def _matches(scope: str, kind: str, wanted: dict[str, str]) -> Iterator[dict[str, Any]]:
+def matches(scope: str, kind: str, wanted: dict[str, str]) -> Iterator[dict[str, Any]]:
     query = {"type": kind, "long": True, "known_keys": True, "filters": repr([wanted])}
     try:
         found = connect().stream("GET", route("dids", scope, "dids", "search"), query=query)

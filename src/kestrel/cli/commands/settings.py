@@ -29,4 +29,4 @@ def list_settings() -> None:
 def change(pairs: tuple[tuple[str, str], ...]) -> None:
     """Change settings, all or none. Every process follows without a restart."""
     connect().put("/v1/settings", dict(pairs))
-    output.show(dict(pairs), "\n".join(f"{key} is now {value}." for key, value in dict(pairs).items()))
+    output.show(dict(pairs), "\n".join(f"{key} is now {value or 'empty'}." for key, value in dict(pairs).items()))

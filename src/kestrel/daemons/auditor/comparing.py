@@ -26,8 +26,10 @@ MEMORY = "2GB"
 THREADS = 4
 PAGE = 2000
 # The same as `model.names.replica_path`. In the catalogue it would double the cost of the export.
-OWN_PATH = """concat(scope, '/', lower(hex(file >> 12)), '/', replace(left(name, 200), '/', '~'),
-    '.', lower(hex(file)), '-', lpad(lower(hex(incarnation)), 16, '0'))"""
+OWN_PATH = """concat(scope, '/', lower(hex(file >> 12)), '/', CASE WHEN incarnation >= 0
+    THEN concat(replace(left(name, 200), '/', '~'), '.', lower(hex(file)), '-', lpad(lower(hex(incarnation)), 16, '0'))
+    ELSE concat(lower(hex(file)), '-', lower(hex(incarnation::BIGINT)), '-', least(length(name), 208), '.',
+        replace(CASE WHEN length(name) <= 208 THEN name ELSE left(name, 200) || right(name, 8) END, '/', '~')) END)"""
 
 
 class Counts(NamedTuple):

@@ -7,7 +7,7 @@ import asyncio
 import time
 
 from kestrel.catalogue.queues import leases, workers
-from kestrel.daemons.mover import slow_stores
+from kestrel.daemons.mover import recall_turns, slow_stores
 from kestrel.daemons.mover.cell_shares import CellShares
 from kestrel.daemons.mover.copier import Copier
 from kestrel.daemons.mover.intake import Intake
@@ -44,7 +44,7 @@ class Mover:
         self._room = Room(context)
         self._recalls = Recalls(context, scheduler, self._room)
         self._shares = CellShares(context, scheduler, self._recalls)
-        self._writer = Writer(context, scheduler, self._shares.take)
+        self._writer = Writer(context, scheduler, self._shares.take, self._recalls.turns.reserved_at)
         self._copier = Copier(context, scheduler, self._writer, self._outcomes, self._room)
         self._reviews = Reviews(context, scheduler.backlog)
         self._leases = StoreLeases(context, scheduler, self._intake, self._outcomes)
@@ -117,6 +117,8 @@ class Mover:
                 repeat(lambda: outcomes.judge(self._leases.held), every=1, woken_by=outcomes.news),
                 repeat(lambda: outcomes.links.judge(self._leases.held), every=1, woken_by=outcomes.links.news),
                 repeat(self._mark_stalls, every=1),
+                repeat(self._recalls.turns.follow, every=1),
+                repeat(self._recalls.renew_turns, every=recall_turns.RENEW_EVERY),
                 repeat(self._recalls.claims.save, every=0.5),
                 repeat(self._recalls.share_buffers, every=0.5),
                 repeat(outcomes.publish, every=2),

@@ -10,6 +10,7 @@ from functools import partial
 from kestrel.catalogue.lifecycle import replicas, transfers
 from kestrel.catalogue.lifecycle.transfers import Capped, Ending, NoRoom
 from kestrel.daemons.mover import room, strays
+from kestrel.daemons.mover.archive_hints import ArchiveHints
 from kestrel.daemons.mover.dead_pools import DeadPools
 from kestrel.daemons.mover.outcomes import Mishap, Outcomes, Side, counts_for
 from kestrel.daemons.mover.source_readings import SourceReadings
@@ -29,7 +30,7 @@ from kestrel.runner.batcher import Batcher, batched_writes
 from kestrel.runner.context import Context
 from kestrel.runner.worker import BUSY_REST, looker, outcome_of
 from kestrel.storage.busy import waiting_at_most
-from kestrel.storage.driver import Facts, Permit
+from kestrel.storage.driver import Facts, Permit, Sums
 from kestrel.storage.errors import Failure, NoServerWithRoom, StorageError, TooSmall
 from kestrel.verification.checks import MISSING, facts_of, fault_in, fault_of
 from kestrel.verification.md5s import Md5s
@@ -55,6 +56,7 @@ class Copier:
         self._doubted: dict[tuple[int, int], datetime | None] = {}  # By task and source: its last reading by then.
         self._came_from: dict[int, int] = {}  # For attempts that may have been left open.
         self._md5s, self._look = Md5s(context), looker(context)
+        self._hints = ArchiveHints(context)
         self._pools = DeadPools(context)
         self._readings = SourceReadings(context)
         self._tasks: dict[Copy, asyncio.Task[None]] = {}
@@ -111,12 +113,14 @@ class Copier:
                 raise
             self._blame(copy, Mishap(str(error), Side.DESTINATION))
             if copy.task.ticket.attempts >= STUCK_AFTER:  # It may lie on a dead server, which a new path avoids.
-                await self._writer.record(copy, replica, Ending.FAILED)
+                await self._record(copy, replica, Ending.FAILED, str(error))
             raise
-        if fault:
-            await self._writer.record(copy, replica, Ending.FAILED)
+        if isinstance(fault, str):
+            await self._record(copy, replica, Ending.FAILED, f"A copy that was left unfinished is wrong: {fault}.")
+        elif fault:
+            await self._record(copy, replica, Ending.FAILED, "A copy that was to save an upload was left unfinished.")
         else:
-            await self._record_verified(copy, replica, Ending.ADOPTED, "adopted")
+            await self._record(copy, replica, Ending.ADOPTED, "adopted")
         if fault and (beyond := await self._found_cut((copy.task.ticket.id, copy.file)) - DEADLY) >= 0:
             rest = min(LONGEST_RETRY, FIRST_REST * 2 ** min(beyond, 20)) * random.uniform(0.5, 1)
             raise Obstructed("Several movers ended while they made this copy.", delay=rest)
@@ -130,7 +134,8 @@ class Copier:
     async def _copy(self, copy: Copy, file: File, replica: Replica) -> None:
         has_slot = self._scheduler.prepared(copy, file.bytes, file.sources, time.monotonic())
         lane, stores = copy.lane, self._context.db.grid.stores
-        source = file.verified(lane.source)[0]
+        source = file.source_at(lane.source)
+        assert source
         token = self._context.driver.permit_ahead(stores[lane.source], file.path(source), stores[lane.store])
         if has_slot:
             await asyncio.sleep(0)  # So that the others of its batch can join its token.
@@ -155,12 +160,12 @@ class Copier:
         self._pools.note_served(file, source)
         detail = f"from {stores[lane.source].name}"
         ending = Ending.SYNCED if await self._saves_by_sync(file, replica) else outcome
-        if not await self._record_verified(copy, replica, ending, detail, source, file.seen_at):
+        if not await self._record(copy, replica, ending, detail, source, file.seen_at):
             await strays.hand_to_reaper(self._context, file, replica)
             raise Later("Another mover took this copy over.", delay=0.25)
         self._scheduler.backlog.note_present(lane.store, file.id, now)
 
-    async def _record_verified(
+    async def _record(
         self,
         copy: Copy,
         replica: Replica,
@@ -169,7 +174,7 @@ class Copier:
         source: Replica | None = None,
         began: datetime | None = None,
     ) -> bool:
-        """Whether the attempt was still open. Only then is it traffic."""
+        """Whether the attempt was still open. Only then does it count, as a copy or a failure."""
         origin = self._came_from.pop(replica.incarnation, copy.lane.source)
         try:
             return bool(
@@ -208,8 +213,10 @@ class Copier:
         self._scheduler.release(copy)
         if copy.unchecked:  # The next try checks it as an orphan.
             self._leave_open(replica, source.store)
-        elif not await self._writer.record(copy, replica, await self._left(file, replica, mishap)):
-            await strays.hand_to_reaper(self._context, file, replica)
+        else:
+            record = self._record if mishap.is_failure else self._writer.record
+            if not await record(copy, replica, await self._left(file, replica, mishap), mishap.text):
+                await strays.hand_to_reaper(self._context, file, replica)
         if mishap.suspect:
             await self._suspect((copy.file, copy.lane.source))
         if mishap.side is Side.BUSY:
@@ -265,6 +272,10 @@ class Copier:
         driver, path, complaint = self._context.driver, file.path(replica), None
         synced = False
         sums = await self._md5s.sums_for(file, destination)
+        if destination.tape and not sums:
+            flow = copy.task.flow
+            hints = await self._hints.header(flow.key.rule, flow.standing.activity if flow.standing else None, file)
+            sums = Sums(file.bytes, file.adler32, archive_metadata=hints)
         try:
             progress = partial(self._progress, copy)
             with waiting_at_most(self._patience(file)):
@@ -289,8 +300,10 @@ class Copier:
                 return Mishap(f"{destination.name} is making room. {error}", Side.BUSY)
             complaint = error
         self._scheduler.transferred(copy, unchecked=not complaint)
+        arrived = time.monotonic()
         if not complaint and is_asked_to_sync(destination) and destination.settling and saving.needs_new_copy(file):
             synced = await try_to_sync(self._context, file, replica, partial(self._may_sync, file, replica))
+        asked = time.monotonic()
         try:
             passed = not complaint and await driver.passes(destination, path, Facts(file.bytes, file.adler32))
             fault = None if passed else await fault_of(self._context, file, replica)
@@ -299,6 +312,7 @@ class Copier:
             self._scheduler.transferred(copy, unchecked=not complaint and (busy or error.kind in SILENT))
             return Mishap(str(complaint or error), Side.BUSY if busy else Side.DESTINATION)
         if not fault:
+            self._scheduler.timed(copy, file.bytes, arrived, asked, time.monotonic())
             return Ending.SYNCED if synced else Ending.VERIFIED
         self._scheduler.transferred(copy, unchecked=False)
         text = str(complaint or f"The copy from {origin.name} to {destination.name} is wrong: {fault}.")

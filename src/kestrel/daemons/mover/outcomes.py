@@ -4,17 +4,15 @@ import asyncio
 import logging
 import math
 import time
-from collections import Counter, defaultdict
+from collections import Counter
 from collections.abc import Collection, Iterable
 from contextlib import suppress
 from enum import Enum, auto
 from functools import partial
 from typing import NamedTuple
 
-from kestrel.catalogue.db.outbox import Outbox
 from kestrel.catalogue.queues import health, links, traffic
 from kestrel.catalogue.queues.health import Direction
-from kestrel.catalogue.queues.traffic import Totals
 from kestrel.daemons.mover.link_breakers import LinkBreakers
 from kestrel.decisions.scheduling.headway import Headway
 from kestrel.decisions.scheduling.lanes import Copy, Lane
@@ -48,6 +46,10 @@ class Mishap(NamedTuple):
     refused: bool = False  # It is the source that is busy.
 
     @property
+    def is_failure(self) -> bool:
+        return self.side not in (None, Side.BUSY)
+
+    @property
     def may_be_links(self) -> bool:
         """Both ends answered us, and no bytes arrived."""
         return self.side is Side.EITHER and not self.suspect
@@ -70,7 +72,6 @@ class Outcomes:
         self.news = asyncio.Event()
         self.links = LinkBreakers(context)
         self._headway, self._marked_at = Headway(), -math.inf
-        self._failures: Outbox[dict[traffic.Key, Totals]] = Outbox(lambda: defaultdict(Totals), traffic.add)
         self._evidence: dict[tuple[int, Direction], Evidence] = {}
         self._complaints: dict[tuple[int, Direction], str] = {}
 
@@ -92,12 +93,9 @@ class Outcomes:
     def failed(self, copy: Copy, mishap: Mishap) -> None:
         if mishap.refused:
             self._headway.refused((copy.lane.source, copy.lane.store), time.monotonic())
-        if mishap.side in (None, Side.BUSY):
+        if not mishap.is_failure:
             return
         now, lane, file = time.monotonic(), copy.lane, copy.file
-        totals = self._failures.gathered[counts_for(copy, lane.source)]
-        totals.failed += 1
-        totals.error = mishap.text
         if mishap.unfit:
             return None
         if mishap.may_be_links:
@@ -154,11 +152,10 @@ class Outcomes:
             await self._db.refresh_grid()
 
     async def publish(self) -> None:
-        """The copies that any mover has recorded, and this one's failed attempts."""
+        """Adds up the attempts that any mover has ended."""
         more = await self._db.peek(traffic.any_noted)
         while more:
             more = await self._db.run(traffic.fold)
-        await self._failures.send(self._db)
 
     async def close(self) -> None:
         with suppress(TimeoutError, ServiceUnavailable):

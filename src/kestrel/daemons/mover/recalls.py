@@ -10,9 +10,12 @@ from functools import partial
 
 from kestrel.catalogue.copies import space
 from kestrel.catalogue.lifecycle import replicas, transfers
+from kestrel.catalogue.lifecycle.recall_lines import Wish
 from kestrel.catalogue.queues import health, links, recalls
+from kestrel.daemons.mover import temporary_copies
 from kestrel.daemons.mover.pins import Pins
 from kestrel.daemons.mover.recall_claims import RecallClaims
+from kestrel.daemons.mover.recall_turns import RecallTurns
 from kestrel.daemons.mover.reviews import files_left
 from kestrel.daemons.mover.room import Room
 from kestrel.decisions.scheduling.flows import Backlog, Flow, OpenTask
@@ -63,6 +66,7 @@ class Recalls:
         self._queues: dict[int, FairQueue[Flow]] = defaultdict(FairQueue)
         self._running: dict[asyncio.Task[None], tuple[_Request, int, int]] = {}  # With the account, and the files.
         self.stagings, self.claims = Stagings(context), RecallClaims(context)
+        self.turns = RecallTurns(context, scheduler.backlog, room)
         self._libraries, self._rations = Libraries(), Rations()
         self._shared: dict[int, int] = {}  # With several cells: our part of `transfer.recalls`, by store.
         self.wake = asyncio.Event()
@@ -112,6 +116,9 @@ class Recalls:
                     self._start(store, flow.standing.account, flow, tickets)
             for path in passed_over:
                 queue.add(path)
+
+    async def renew_turns(self) -> None:
+        await self.turns.renew(wish for request, _, _ in self._running.values() for wish in request.granted)
 
     def _largest(self, store: int) -> int:
         """Files in one request."""
@@ -212,7 +219,8 @@ class Recalls:
         return [one.id for one in sick if one.tape or not (one.down or health.crawls(one))]
 
     async def _recall(self, request: "_Request", flow: Flow, tickets: list[Ticket]) -> None:
-        later = await outcome_of(self._prepare(request, flow, tickets))
+        with self.turns.approach(flow.key.store) as entered:
+            later = await outcome_of(self._prepare(request, flow, tickets, entered))
         if tickets:  # They could not be opened.
             await asyncio.sleep(1)
         if later := later or await outcome_of(request.follow()):
@@ -221,7 +229,9 @@ class Recalls:
         await outcome_of(request.end())
         self._backlog.hand_back(flow, tickets)
 
-    async def _prepare(self, request: "_Request", flow: Flow, tickets: list[Ticket]) -> None:
+    async def _prepare(
+        self, request: "_Request", flow: Flow, tickets: list[Ticket], entered: asyncio.Future[None]
+    ) -> None:
         """Files that are no longer wanted, have reached a disk meanwhile, or would find no room are not recalled."""
         left = await self._context.db.run(lambda tx: files_left(tx, self._backlog, [(flow, t) for t in tickets]))
         ids = [id_ for ids in left.values() for id_ in ids]
@@ -229,8 +239,12 @@ class Recalls:
         wanted = {t.id: [file for id_ in left[t.id] if (file := found[id_])] for t in tickets}
         refused = self._share_out(request, tickets, wanted)
         pairs = [(ticket, file) for ticket in tickets for file in wanted[ticket.id] if file.id not in refused]
-        refused |= await self._refusals(request, pairs)
+        waiting, request.granted = await self.turns.ask([pair for pair in pairs if not _has_begun(*pair)], entered)
+        refused |= waiting
+        refused |= await self._refusals(request, [pair for pair in pairs if pair[1].id not in refused])
         refused |= await request.claim([pair for pair in pairs if pair[1].id not in refused and pair[1].bytes])
+        recalled = [file for _, file in pairs if file.id not in refused and file.bytes]
+        await temporary_copies.declare(self._context, flow, request.store, recalled)
         request.unopened = 0
         while tickets:
             ticket = tickets.pop()
@@ -280,7 +294,7 @@ class Recalls:
                 refused[file.id] = UNUSED
             elif request.most and position - len(refused) - len(asked) >= request.most:
                 refused[file.id] = RATIONED
-            elif file.at(id_, ReplicaState.COPYING):  # It has its path and its room.
+            elif _has_begun(ticket, file):
                 pass
             elif resting := transfers.resting(grid, file, ticket, self._backlog.back_at.get(request.store)):
                 refused[file.id] = resting
@@ -296,6 +310,11 @@ class Recalls:
         self.stagings.close()
         for task in self._running:
             task.cancel()
+
+
+def _has_begun(ticket: Ticket, file: File) -> bool:
+    """Whether its copy has its path and its room."""
+    return bool(file.at(ticket.store, ReplicaState.COPYING))
 
 
 def _recalls_from(flow: Flow, store: int) -> bool:
@@ -319,6 +338,7 @@ class _Request:
         self.link, self.trial = (store, flow.key.store), False
         self.staged_since: float | None = None  # Since when it has had files on disk without a break.
         self.most: int | None = None  # Files, if its link is rationed or its store takes only so many.
+        self.granted: set[Wish] = set()
         self.unopened = 0  # About how many it will have, until they are added.
         self._claims, self._claimed, self._rations = claims, set[int](), rations
         self._staged_at: dict[int, float] = {}  # By file, oldest first.

@@ -22,7 +22,6 @@ from kestrel.runner.context import Context
 log = logging.getLogger(__name__)
 
 BALANCE_EVERY = 2.0
-SMOOTHING = 0.3
 LOAD_IN_FLIGHT = 0.1  # A long copy's progress reports cost about as much as this many copies a second.
 ABSENCE = 2.0  # After we were out of touch for so long, the other movers may have been too.
 GRACE = 1.5
@@ -69,7 +68,7 @@ class StoreLeases:
         out_of_sight = not self._sightings.blind.get(self._me, set()).isdisjoint(self.held)
         if out_of_sight or roll.leased < len(self._db.grid.stores) or (due and len(roll.movers) > 1):
             rows = await self._db.peek(leases.everything)
-            return await self._balance(rows) or await self._review_helpers(rows, due)
+            return await self._review_helpers(rows, due) or await self._balance(rows)
         return False
 
     def _follow(self, roll: Roll) -> None:
@@ -92,11 +91,11 @@ class StoreLeases:
 
     async def _publish_loads(self, now: float) -> None:
         elapsed, self._balanced_at = now - self._balanced_at, now
-        copied, changed = self._outcomes.copied, {}
+        copied, waiting, changed = self._outcomes.copied, self._scheduler.waiting(), {}
         flying = {store: port.booked.total for store, port in self._links.inlets.items() if port.booked.total}
         for store in (copied.keys() | flying.keys() | self._loads.keys()) & self.held:
             rate = copied[store] / elapsed + flying.get(store, 0) * LOAD_IN_FLIGHT
-            changed[store] = round(rate + (1 - SMOOTHING) * (self._loads.get(store, rate) - rate), 2)
+            changed[store] = round(balancing.load_of(self._loads.get(store), rate, waiting[store]), 2)
         copied.clear()
         self._loads = {store: load for store, load in changed.items() if load > 0.1}
         if changed and len(self._movers) > 1:
@@ -122,7 +121,10 @@ class StoreLeases:
         return bool(changes)
 
     async def _review_helpers(self, rows: list[Lease], due: bool) -> bool:
-        """Helpers that are dead, blind or have no slot go at once. Other changes must be called for in two rounds."""
+        """Helpers that are dead, blind or have no slot go at once. Other changes must be called for in two rounds.
+
+        A store that would fill its mover gets its first helper after one.
+        """
         changes, wanted, now, stores = {}, {}, time.monotonic(), self._db.grid.stores
         for lease in (lease for lease in rows if lease.store in stores):
             if lease.mover == self._me and (lease.helpers or lease.load > balancing.HELP_ABOVE):
@@ -134,7 +136,8 @@ class StoreLeases:
                 elif helpers != lease.helpers and due and now > self._kept_until.get(lease.store, 0):
                     wanted[lease.store] = helpers
         earlier, self._resizing = self._resizing, wanted if due else self._resizing
-        async with self._drained([store for store in wanted if store in earlier]) as quiet:
+        pressing = {lease.store for lease in rows if lease.load > 2 * balancing.HELP_ABOVE and not lease.helpers}
+        async with self._drained([store for store in wanted if store in earlier or store in pressing]) as quiet:
             if changes := changes | {store: wanted[store] for store in quiet}:
                 await self._db.run(lambda tx: leases.set_helpers(tx, self._me, changes))
                 self._backlog.give_up(set(changes))

@@ -2,7 +2,7 @@
 
 import asyncio
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from datetime import datetime
 from functools import partial
 from operator import attrgetter
@@ -18,6 +18,7 @@ from kestrel.decisions.scheduling.lanes import Copy
 from kestrel.decisions.scheduling.scheduler import Scheduler
 from kestrel.decisions.traffic.link_caps import Take
 from kestrel.model.files import Replica
+from kestrel.model.transfers import Reserved
 from kestrel.runner.batcher import Batcher, BatchWork, on_free_files
 from kestrel.runner.context import Context
 from kestrel.runner.pace import IN_WAVES
@@ -35,7 +36,14 @@ _Command = Request | Result | _Settlement
 
 
 class Writer:
-    def __init__(self, context: Context, scheduler: Scheduler, take_share: Take | None = None) -> None:
+    def __init__(
+        self,
+        context: Context,
+        scheduler: Scheduler,
+        take_share: Take | None = None,
+        reserved: Callable[[int], Reserved | None] = lambda _: None,
+    ) -> None:
+        self._reserved = reserved
         self._db, self._backlog, self._delay = context.db, scheduler.backlog, scheduler.commits.delay
         self._hold_back, self._has_stalled = scheduler.hold_back, scheduler.has_stalled
         self._advance: BatchWork[Request | Result, Answer] = on_free_files(
@@ -52,7 +60,9 @@ class Writer:
             self._backlog.back_at.get(source),
             self._has_stalled(source, copy.lane.store, time.monotonic()),
         )
-        request = Request(copy.task.ticket, copy.file, source, back_at, hold_back, paused, stalled)
+        request = Request(
+            copy.task.ticket, copy.file, source, back_at, hold_back, paused, stalled, self._reserved(copy.lane.store)
+        )
         answer = (self._heavy if copy.heavy else self._light)(request)
         return cast("asyncio.Future[Transfer | NoRoom | Capped | None]", answer)
 

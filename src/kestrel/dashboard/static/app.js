@@ -7,6 +7,8 @@ import { fetchedAt, get, orRefusal, post, signedIn, signOut, useToken } from "./
 import { address, go, present } from "./dom.js";
 import { duration } from "./format.js";
 import { banner } from "./parts.js";
+import { approvals } from "./views/approvals.js";
+import { campaign, campaigns } from "./views/campaigns.js";
 import { changeRule } from "./views/change-rule.js";
 import { dataset, datasets } from "./views/datasets.js";
 import { findings } from "./views/findings.js";
@@ -21,7 +23,7 @@ import { usage } from "./views/usage.js";
 
 const VIEWS = new Map(Object.entries({
   "": overview, rules, rule, transfers, stores, store, datasets, dataset, quotas, usage, findings, find, "new-rule": newRule,
-  "change-rule": changeRule,
+  "change-rule": changeRule, approvals, campaigns, campaign,
 }));
 const REFRESH_MS = 4000;
 const LATE_MS = 6000; // After it was due to be renewed.

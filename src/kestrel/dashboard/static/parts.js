@@ -4,7 +4,7 @@ import { address, go, h, present } from "./dom.js";
 import { percent, size } from "./format.js";
 
 const TONES = {
-  OK: "ok", ok: "ok", REPLICATING: "busy", STUCK: "bad", SUSPENDED: "warn", sick: "bad", silent: "bad", draining: "warn", downtime: "warn", off: "idle",
+  OK: "ok", ok: "ok", REPLICATING: "busy", STUCK: "bad", SUSPENDED: "warn", WAITING_APPROVAL: "warn", sick: "bad", silent: "bad", draining: "warn", downtime: "warn", off: "idle",
   AVAILABLE: "ok", COPYING: "busy", BAD: "bad",
   lost: "bad", repairing: "busy", repaired: "ok", held: "warn", confirmed: "warn",
 };

@@ -1,6 +1,6 @@
 """The last word on deleting replicas, given their files as they are under the hold."""
 
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Container, Iterable, Mapping, Sequence
 from datetime import datetime, timedelta
 from typing import NamedTuple
 
@@ -27,13 +27,22 @@ class Unvouched(Later):
     """Only a witness is lacking."""
 
 
+class Outdated(Later):
+    """The deletion was queued again after its witness's reading, on which only an older task could rest it."""
+
+    def __init__(self, queued_at: datetime) -> None:
+        super().__init__(READ_FIRST, delay=0.2)
+        self.queued_at = queued_at
+
+
 class Intent(NamedTuple):
     file: File  # As it was seen before the witnesses were checked.
     replica: Replica
     witnesses: tuple[Replica, ...]  # Those that passed. The deletion rests on them all.
     scratch: Replica | None = None  # A copy that was made to read the one witness, and is to go as well.
-    read_from: datetime | None = None  # When a reading of the one witness began that needed no copy.
+    read_from: datetime | None = None  # When a reading of the one witness began that this deletion made.
     earlier: bool = False  # The witness was not read for this deletion, which rests on its last reading.
+    on_recall: bool = False  # Nor here. It rests on the recall that made the replica, which was declared temporary.
 
 
 class Warrant(NamedTuple):
@@ -52,6 +61,9 @@ class Wants(NamedTuple):
     leaving: frozenset[int] = frozenset()  # Where its unmet rules had it before an erasure that was undone.
     unfinished: tuple[Sequence[Clause], ...] = ()  # The clauses of each rule that is still owed a copy.
     reported: Mapping[int, datetime] = {}  # By store, when the copy there was last reported as suspect.
+    doubted: Container[int] = ()  # The stores at which the verifier has yet to look at it, for whatever reason.
+    queued: Mapping[int, datetime] = {}  # By store, when a deletion was last queued there, if that matters.
+    recalled: frozenset[tuple[int, int | None]] = frozenset()  # Temporary copies and their witnesses, by incarnation.
 
 
 def doom(
@@ -87,7 +99,7 @@ def kept_for_undo(until: datetime, now: datetime) -> Kept:
 def _end_reading(grid: Grid, file: File, intent: Intent, scratch: Replica, vouched: bool) -> Replica | None:
     """Dooms the scratch copy if its original has `vouched` for a deletion. Otherwise it is queued like any leftover."""
     if read := file.still(intent.witnesses[0]):
-        note_reading(file, read, grid.stores[read.store], intent.file.seen_at)
+        note_reading(file, read, grid.stores[read.store], intent.read_from or intent.file.seen_at)
     if not (found := file.still(scratch)):
         return None
     if vouched and grid.stores[found.store].open_for_deletion(file.seen_at):
@@ -98,7 +110,7 @@ def _end_reading(grid: Grid, file: File, intent: Intent, scratch: Replica, vouch
 
 def _reported_since_read(witness: Replica, wants: Wants) -> bool:
     reported = wants.reported.get(witness.store)
-    return bool(reported and witness.read_at and reported >= witness.read_at)
+    return witness.store in wants.doubted or bool(reported and witness.read_at and reported >= witness.read_at)
 
 
 def _decide(
@@ -134,6 +146,11 @@ def _decide(
         stale = grid.timeline.age(intent.file.seen_at, file.seen_at) > WITNESS_VALIDITY
         if not vouched or stale or closed or (file.id, replica.incarnation) in witnessing:
             return Unvouched("Its witness must be checked again.", delay=0.2)
+        queued_at = wants.queued.get(replica.store) if intent.earlier else None
+        if queued_at and any(one.read_at and one.read_at < queued_at for one in intent.witnesses):
+            return Outdated(queued_at)
+        if intent.on_recall and (replica.incarnation, intent.witnesses[0].incarnation) not in wants.recalled:
+            return Unvouched("The recall that made it no longer counts.", delay=0.2)
         if intent.earlier and any(_reported_since_read(one, wants) for one in intent.witnesses):
             return Later(REPORTED, delay=5)  # Until the report's probe has read it, or the reading is too old.
         witnessing.update((file.id, witness.incarnation) for witness in intent.witnesses)

@@ -5,11 +5,13 @@ from collections.abc import Iterable, Sequence
 from datetime import datetime, timedelta
 
 from kestrel.decisions.files.transitions import was_read
+from kestrel.decisions.stores.store_habits import is_s3
 from kestrel.decisions.stores.store_kinds import may_be_off_tape
 from kestrel.model.attempts import Evidence
 from kestrel.model.erasure import Undoable
 from kestrel.model.files import DISCARDED, GAVE_WAY, NOBODY, DidState, File, Replica, ReplicaState
 from kestrel.model.grid import Grid
+from kestrel.model.links import FAR
 from kestrel.model.rules import Clause
 from kestrel.model.settings import ERASURE_WINDOW, WITNESS_FRESHNESS
 from kestrel.model.stores import Store
@@ -209,6 +211,22 @@ def listed_on_mount(file: File, witness: Replica, store: Store) -> bool:
     return witness.verified_at > store.marker_since
 
 
+def may_pull(file: File, witness: Replica, doomed: Replica, grid: Grid) -> bool:
+    """Whether the store of the copy that is to go may read the witness, by pulling it. It has had those bytes already.
+
+    No link is used that an operator has restricted or made dear, nor one that is in trouble.
+    """
+    source, store, ends = grid.stores[witness.store], grid.stores[doomed.store], (witness.store, doomed.store)
+    link, troubled = grid.network[ends], ends in grid.network.broken or ends in grid.network.stalled
+    if source.id == store.id or troubled or link.off or link.caps or link.cost > FAR or is_s3(source) or is_s3(store):
+        return False
+    fit = store.takes_scratch(file.seen_at) and not (store.tape or store.cache or store.sick_writing_since)
+    alone = doomed.state is ReplicaState.AVAILABLE and all(
+        one == doomed for one in file.replicas if one.store == store.id
+    )
+    return fit and alone and not file.was_adopted(doomed)
+
+
 def can_be_asked(file: File, witness: Replica, doomed: Replica, grid: Grid) -> bool:
     """A store that is closed to readers still takes uploads. Its copy vouches only for what those left beside it."""
     store = grid.stores[witness.store]
@@ -223,7 +241,6 @@ def can_be_asked(file: File, witness: Replica, doomed: Replica, grid: Grid) -> b
 
 def witnesses(file: File, doomed: Replica, grid: Grid) -> list[Replica]:
     """Other available copies whose stores can be asked, the likeliest to pass and to stay first."""
-    locked = {lock.store for lock in file.locks}
     others = [
         replica
         for replica in file.replicas
@@ -231,11 +248,10 @@ def witnesses(file: File, doomed: Replica, grid: Grid) -> list[Replica]:
         and replica.incarnation != doomed.incarnation
         and can_be_asked(file, replica, doomed, grid)
     ]
-    return sorted(
-        others,
-        key=lambda replica: (
-            grid.stores[replica.store].sick_reading_since is not None,
-            replica.store not in locked,
-            -replica.read_at.timestamp() if replica.read_at else 0,
-        ),
-    )
+    return sorted(others, key=lambda one: (standing(file, one, grid), -one.read_at.timestamp() if one.read_at else 0))
+
+
+def standing(file: File, witness: Replica, grid: Grid) -> tuple[bool, bool]:
+    """The lower, the likelier it is to pass and to stay."""
+    sick = grid.stores[witness.store].sick_reading_since is not None
+    return sick, all(lock.store != witness.store for lock in file.locks)

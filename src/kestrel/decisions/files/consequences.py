@@ -49,7 +49,7 @@ def _traits(replicas: Iterable[Replica]) -> list[Hashable]:
     traits: list[Hashable] = []
     for one in replicas:
         unwritten, attempt = not (one.read_at or one.verified_at), one.attempt
-        stage = attempt and (attempt.stage, attempt.seal, attempt.guards)
+        stage = attempt and (attempt.stage, attempt.seal, attempt.guards, attempt.lends)
         traits.append(
             (one.store, one.state, one.keep_until, one.cached_at and (one.cached or one.cached_at), unwritten, stage)
         )
@@ -111,13 +111,14 @@ def needs(file: File) -> set[Need]:
             found.add(Need(Job.UPLOAD, replica.store, replica.incarnation))
         elif replica.state is ReplicaState.COPYING:
             attempted.add(replica.store)
-    settling = [] if has_source else file.settling
-    if has_source or settling:
+    unsaved = [] if has_source else file.unsaved
+    supplied.update([one.store for one in unsaved])
+    if has_source or unsaved:
         for lock in file.locks:
             if lock.store > 0 and not lock.leaving and lock.store not in supplied:
                 found.add(Need(Job.COPY, lock.store, rule=lock.rule, account=lock.account))
                 attempted.discard(lock.store)
-    for store in {store for one in settling if one.attempt for store in one.attempt.guards} - supplied:
+    for store in {store for one in unsaved if one.attempt for store in one.attempt.guards} - supplied:
         found.add(Need(Job.COPY, store, rule=guard_rule(file.owner), account=file.owner))
         attempted.discard(store)
     if not has_source and file.state is DidState.REGISTERED:
@@ -146,7 +147,7 @@ def to_recheck(before: File, file: File, grid: Grid) -> list[Store]:
 
 def is_repair(before: File, file: File, need: Need, dead: Collection[int]) -> bool:
     """Whether the copy saves an upload or makes up for a lost one, be it at that store or at another."""
-    if before.lost or file.settling or before.at(need.store, ReplicaState.AVAILABLE):
+    if before.lost or file.unsaved or before.at(need.store, ReplicaState.AVAILABLE):
         return True
     bad = {replica.store for replica in before.replicas if replica.state is ReplicaState.BAD}
     if not (bad or dead):

@@ -7,7 +7,7 @@ from datetime import datetime, timedelta
 from kestrel.model.attempts import Attempt, Evidence, Stage
 from kestrel.model.byte_scale import scaled
 from kestrel.model.files import DISCARDED, LIVE, DidState, File, Replica, ReplicaState
-from kestrel.model.names import SIGNED, folder_for, moved_to, replica_path, sealed
+from kestrel.model.names import SIGNED, folder_for, incarnation_for, moved_to, replica_path, sealed
 from kestrel.model.stores import Seal, Store
 
 # An abandoned copy goes on writing until the store notices, which takes XRootD one progress marker.
@@ -20,12 +20,12 @@ LONG_READING = timedelta(seconds=90)  # Dated by its beginning, a longer one wou
 SLOW_START = timedelta(minutes=1)  # For which a reading is taken to have waited for its first byte, at most.
 
 
-def client_incarnation() -> int:
-    return secrets.randbits(63) | SIGNED
+def client_incarnation(name: str) -> int:
+    return incarnation_for(name, secrets.randbits(63)) | SIGNED
 
 
 def new_incarnation(file: File) -> int:
-    return sealed(secrets.randbits(63), file.bytes, file.adler32)
+    return sealed(incarnation_for(file.name, secrets.randbits(63)), file.bytes, file.adler32)
 
 
 def time_to_write(file: File) -> timedelta:

@@ -3,12 +3,13 @@
 Positions are bytes of WAL. Segments are known by number, and by PostgreSQL's name, which adds the timeline.
 """
 
-from collections.abc import Container, Iterable, Sequence
-from datetime import datetime
+from collections.abc import Container, Iterable, Mapping, Sequence
+from datetime import datetime, timedelta
 from itertools import pairwise
 from typing import NamedTuple
 
 SEGMENT = 16 * 2**20
+SMALLEST_PARENT = 32 * 2**20  # Smaller bases cost too little to be made to depend on each other.
 _SEGMENTS_PER_NAME = 2**32 // SEGMENT
 
 History = tuple[tuple[int, int], ...]  # A timeline and its ancestors, the oldest first, each with where it began.
@@ -22,6 +23,7 @@ class Base(NamedTuple):
     start: int
     end: int
     at: datetime  # No earlier than its end.
+    parent: str = ""  # An increment has only the pages that have changed since that base, which is a full one.
 
 
 class Cut(NamedTuple):
@@ -125,4 +127,17 @@ def spans(bases: Iterable[Base], cuts: Sequence[Cut], archived: Container[str]) 
 def expired(bases: Sequence[Base], usable: Iterable[Span], horizon: datetime) -> list[Base]:
     """Those that no moment since the horizon needs. The newest base that can be restored is never among them."""
     anchors = [span.base.at for span in usable if span.base.at <= horizon]
-    return [base for base in bases if anchors and base.at < max(anchors)]
+    old = [base for base in bases if anchors and base.at < max(anchors)]
+    needed = {base.parent for base in bases if base not in old}
+    return [base for base in old if base.name not in needed]
+
+
+def next_parent(sizes: Mapping[Base, int], history: History, now: datetime, keep: timedelta) -> Base | None:
+    """The full base that the next can be an increment of. `sizes` has the bytes of the sound ones.
+
+    Two full ones are kept at all times, once there have been two, so that the loss of one costs no recent moment.
+    """
+    full = newest_base((base for base in sizes if not base.parent), history)
+    if not full or sizes[full] < SMALLEST_PARENT or now - full.at >= keep / 2:
+        return None
+    return None if any(base.parent == full.name and size > sizes[full] / 2 for base, size in sizes.items()) else full

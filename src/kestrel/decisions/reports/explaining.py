@@ -1,7 +1,7 @@
 """Groups a rule's unfinished copies by cause and store."""
 
 from collections.abc import Mapping, Sequence
-from datetime import datetime
+from datetime import datetime, timedelta
 from operator import attrgetter
 from typing import NamedTuple
 
@@ -12,10 +12,13 @@ from kestrel.model.counts import LockStatus
 from kestrel.model.grid import Grid
 from kestrel.model.rules import Progress, Rule, RuleState
 from kestrel.model.settings import PAUSED_ACTIVITIES
+from kestrel.model.transfers import Waiting
 from kestrel.model.units import format_size
 
 OWNER, OPERATOR, NOBODY = "the rule's owner", "Kestrel's operators", "nobody needs to"
 GOING = "queued or being copied"
+FOR_RECALL, RECALLED = "queued for recall from tape", "being recalled from tape"
+FOR_ROOM = "waiting for room, to be recalled as whole datasets"
 _RATE = attrgetter("rate")
 UPLOADER = "nobody needs to, unless an upload failed: then repeat it"
 
@@ -51,6 +54,7 @@ class Group(Struct, kw_only=True):
     who_can_act: str = NOBODY
     rate: float | None = None  # Bytes a second, of late, if they are moving and that is known.
     limit: str | None = None  # What keeps it from being higher.
+    expected_start: datetime | None = None  # Of a recall that waits for room, if there is anything to go by.
 
 
 class Pace(NamedTuple):
@@ -138,6 +142,27 @@ def explain(
     )
 
 
+def with_waits(told: Explanation, grid: Grid, now: datetime, waits: Sequence[Waiting]) -> Explanation:
+    """Takes the files whose datasets wait for room out of those that are to be recalled."""
+    for one in waits:
+        if told.paused or not (store := grid.stores.get(one.store)):
+            continue
+        group = Group(cause=FOR_ROOM, store=store.name, files=0, bytes=0)
+        for other in (g for cause in (FOR_RECALL, RECALLED) for g in told.groups if g.cause == cause):
+            if other.store == store.name:
+                files, size = min(other.files, one.files - group.files), min(other.bytes, one.bytes - group.bytes)
+                other.files, other.bytes, group.since = other.files - files, other.bytes - size, other.since
+                group.files, group.bytes = group.files + files, group.bytes + size
+        group.limit = (
+            f"Datasets that wait: {one.datasets:,} of this rule, and {one.ahead:,} ahead of its first. "
+            f"That begins once {format_size(one.short)} more are free."
+        )
+        group.expected_start = None if one.seconds is None else now + timedelta(seconds=min(one.seconds, 1e9))
+        group.who_can_act = f"whoever can end a rule at {store.name}"
+        told.groups, told.seconds_left = [each for each in (*told.groups, group) if each.files], None
+    return told
+
+
 def _describe_pace(group: Group, grid: Grid, queued: Sequence[Queued], pace: Pace) -> None:
     """A cap is named as the limit if every source has one, unless the rate is known to be far below it."""
     store = grid.stores[queued[0].store]
@@ -189,7 +214,7 @@ def _group(grid: Grid, now: datetime, queued: Queued) -> Group:
         if queued.stuck:
             group.who_can_act = f"the operators of {culprit.name}" if culprit else OWNER
     elif queued.sources and all(grid.stores[id_].tape for id_ in queued.sources if id_ in grid.stores):
-        group.cause = "being recalled from tape" if queued.recalled else "queued for recall from tape"
+        group.cause = RECALLED if queued.recalled else FOR_RECALL
     elif grid.network.is_idle(queued.sources, queued.store):
         group.error = f"Copies to {name} have been sent, and move no bytes. It may be busy, or have them in its queue."
     elif queued.sources and all(grid.network.stall(id_, queued.store) for id_ in queued.sources):

@@ -159,7 +159,7 @@ def files_lost(now: Measures) -> Iterator[Case]:
         yield Case(f"Owned by {one.account}", detail, one.files, account=one.account)
 
 
-@_kind("urgent", "{n} part{s} not running", "kestrel ps", "a-queue-grows")
+@_kind("urgent", "{n} role{s} not running", "kestrel ps", "a-queue-grows")
 @_in_each_cell
 def part_missing(now: Measures) -> Iterator[Case]:
     running = {worker.role for worker in now.workers}
@@ -376,7 +376,7 @@ def subscription_refused(now: Measures) -> Iterator[Case]:
         yield Case(f"{one.name} of {one.account}", detail, account=one.account)
 
 
-@_kind("warning", "{n} part{s} falling behind", "kestrel ps", "a-queue-grows")
+@_kind("warning", "{n} role{s} falling behind", "kestrel ps", "a-queue-grows")
 @_in_each_cell
 def part_behind(now: Measures) -> Iterator[Case]:
     for role in sorted({worker.role for worker in now.workers if worker.arrears > WORTH_SLOWING}):

@@ -111,6 +111,8 @@ class Admission:
         rests = now < flow.resumes_at
         if lane.urgency == Urgency.REPAIR and lane.booked and not flow.endangered:
             rests = rests or lane.inlet in self._needed or lane.outlet in self._needed
+        elif lane.urgency == Urgency.ORDINARY:  # It leaves the queue, so that it holds up no other rule.
+            rests = rests or lane.inlet.strain.bars(flow.in_hand, lane.inlet.allowed, now)
         taker = None if rests else sources.taker(self._links, lane, flow, now)
         if not taker:
             self._resting_flows[flow] = None

@@ -10,6 +10,7 @@ from kestrel.decisions.scheduling.flows import Flow, OpenTask, Share
 from kestrel.decisions.traffic.breakers import Throughput
 from kestrel.decisions.traffic.fairness import FairQueue
 from kestrel.decisions.traffic.pacing import Meter, Ramp, Window
+from kestrel.decisions.traffic.strain import Strain
 
 
 @dataclass(slots=True)
@@ -80,6 +81,7 @@ class Port(Barrier):
     heaviest: tuple[Share, float, "Lane", float] | None = None  # That it has turned away: its weight, where and when.
     uneven: bool = False  # Some link to it has been much slower than that.
     ramp: Ramp = field(default_factory=Ramp)
+    strain: Strain = field(default_factory=Strain)  # At a destination.
     throughput: Throughput = field(default_factory=Throughput)
     reports: int = 0  # Since the last tick.
     fruitless_since: float | None = None  # At a destination: the first try since any copy got on there.
@@ -115,6 +117,7 @@ class Lane:
     pace: float | None = None  # Seconds that a copy takes, for each unit of cost.
     weight: int = 1  # Of its class.
     last: tuple[float, float, int] = (-math.inf, 0.0, 0)  # Its latest whole copy: when it began, seconds and bytes.
+    strain: Strain | None = None  # Only of bulk work.
     scouted_at: float = -math.inf  # When a copy last went ahead to measure it.
 
 
@@ -133,6 +136,7 @@ class Copy:
     not_after: float = math.inf  # By the calendar. If it is not sent by then, its path may be off the record too soon.
     running: bool = False
     idle: bool = False  # It runs and has moved no byte for long, as in its destination's queue.
+    overtaken_at: float = math.inf  # When one that began well after it had come through on its lane.
     withdrawn: bool = False  # It got no slot, and nothing was sent to its path.
     comes_back: bool = False  # It was turned away for a moment, and its file stays in its tape store's buffer.
     heard_at: float = -math.inf  # Its last progress.

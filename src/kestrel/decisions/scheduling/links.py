@@ -10,6 +10,7 @@ from kestrel.decisions.traffic import balancing, pacing
 from kestrel.decisions.traffic.breakers import Throughput
 from kestrel.decisions.traffic.fairness import cost_of
 from kestrel.decisions.traffic.pacing import Ramp, Window
+from kestrel.decisions.traffic.strain import ON_A_LINK, Strain
 from kestrel.model.grid import Grid
 from kestrel.model.settings import LINKS
 from kestrel.model.tasks import Urgency
@@ -24,6 +25,14 @@ PARTS = 8  # Of a slot. A lane that hangs is left with at most so many unused pa
 SMOOTHING = 0.2
 LASTING = 2.0  # Seconds. A copy that is quicker has got on only once it has passed its check.
 LOAN_MEMORY = 0.9  # A loan shrinks slowly, so that the next burst finds it there.
+
+
+def _is_strained(lane: Lane, own: Strain, now: float) -> bool:
+    """A full link harms nobody while bulk work has both its ends to itself."""
+    inlet, outlet = lane.inlet, lane.outlet
+    shared = inlet.booked.total > inlet.booked.bulk or outlet.booked.total > outlet.booked.bulk
+    slots = inlet.allowed
+    return inlet.strain.bars(inlet.booked.bulk, slots, now) or (shared and own.bars(lane.booked, slots, now))
 
 
 class Links:
@@ -47,7 +56,8 @@ class Links:
             window = Window(now, pacing.GENTLE_LIMIT if lately_sick else pacing.FIRST_LIMIT)
             outlet, inlet = self.ports(source)[1], self.ports(flow.key.store)[0]
             weight = REPAIR_WEIGHT if flow.key.urgency == Urgency.REPAIR else 1
-            self._lanes[key] = Lane(*key, window, outlet, inlet, now, next(self._turns), weight=weight)
+            strain = Strain(ON_A_LINK) if flow.key.urgency == Urgency.BULK else None
+            self._lanes[key] = Lane(*key, window, outlet, inlet, now, next(self._turns), weight=weight, strain=strain)
         return self._lanes[key]
 
     def repairs_beside(self, lane: Lane) -> Lane | None:
@@ -123,7 +133,7 @@ class Links:
                 return port
             if port.sick and (port.booked.total or now < port.next_trial):
                 return port
-        return None
+        return lane.inlet if lane.strain and _is_strained(lane, lane.strain, now) else None
 
     def booking(self, lane: Lane, size: float, now: float) -> float:
         """The part of its stay in which a copy will need a slot. It is 1 unless the lane is known to be quick."""
@@ -166,7 +176,7 @@ class Links:
     def credit(self, copy: Copy, done: int, now: float, *, whole: bool) -> None:
         """Measures the lane and its ports by the bytes that the copy has now `done`."""
         lane, gain = copy.lane, min(copy.owed, max(0, done - copy.done))
-        lane.window.advanced(now, cost_of(gain, whole))
+        lane.window.advanced(now, cost_of(gain, whole), prompt=whole and now - copy.since < pacing.PROMPT)
         lane.meter.carried(gain, now - lane.heard_at)
         lane.meter.owed -= gain
         for port in (lane.inlet, lane.outlet):

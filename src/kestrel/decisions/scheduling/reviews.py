@@ -5,6 +5,7 @@ A flow that lacks only a source is always swept before it rests, since any of it
 So is one that goes round, since any may have files that must leave a stop.
 """
 
+import math
 from collections.abc import Mapping
 from dataclasses import dataclass, field
 
@@ -46,6 +47,7 @@ def take_due(backlog: Backlog, now: float) -> Review | None:
         elif room > 0 and not (flow.standing and flow.standing.ended):
             if (flow.lacks_source or flow.goes_round) and not flow.unswept:
                 flow.unswept, flow.sweep_began = len(flow.waiting), now
+            flow.sweep_began = min(flow.sweep_began, now)
             flow.review_at = now  # So that long sweeps take turns.
             for _ in range(min(flow.unswept, len(flow.waiting)) or 1):
                 review.waiting.append((flow, ticket := flow.waiting.popleft()))
@@ -55,6 +57,9 @@ def take_due(backlog: Backlog, now: float) -> Review | None:
 
 
 def call_off(backlog: Backlog, review: Review) -> None:
+    """Sweeps are timed anew, or each would rest for many times the catalogue's outage."""
+    for flow in backlog.hindered:
+        flow.sweep_began = math.inf
     backlog.changed_rules.update(review.rules)
     for flow, ticket in review.waiting + review.dropped:
         backlog.hand_back(flow, [ticket])

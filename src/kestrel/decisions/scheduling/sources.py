@@ -47,7 +47,8 @@ def choose(links: Links, copy: Copy, sources: Sequence[int], size: int, now: flo
         for lane in lanes
         if lane is not first and (must_move or lane.booked < lane.window.limit) and not links.closed_port(lane, now)
     ]
-    return min(usable, key=lambda lane: (lane.source == shunned, _time_for(links, lane, size, now)))
+    full = [lane for lane in usable if links.ports(lane.source)[0].strain.is_high(now)]  # Seen in what it takes in.
+    return min(usable, key=lambda lane: (lane.source == shunned, lane in full, _time_for(links, lane, size, now)))
 
 
 def judge(links: Links, copy: Copy, now: float) -> None:

@@ -8,6 +8,8 @@ IDLE_WEIGHT = 1.0  # So that idle stores are spread too.
 TOLERANCE = 0.25  # Of the mean load. A move pauses a store's traffic for a moment, so small gaps are left alone.
 CATCH_UP = 30.0  # Seconds after a store's return.
 HELP_ABOVE = 600.0  # Copies a second. A mover is full at about 1,800, and must find help well before that.
+SMOOTHING = 0.3
+CLEARED_IN = 4.0  # Seconds, at a store whose copies are quick.
 HELP_BELOW = 200.0  # That each would make with one helper fewer.
 TURN = 2.0  # Seconds for which a mover keeps a slot that others want, in which it can start a copy.
 FADING = 0.97  # Of a store's usual load, in each round. It must outlast the seconds before a breaker trips.
@@ -36,6 +38,16 @@ class Comebacks:
             weighed.append(lease)
         self._usual = usual
         return weighed
+
+
+def load_of(earlier: float | None, rate: float, waiting: int) -> float:
+    """A store's, from the copies a second that it has had lately, and those that wait.
+
+    A mover that is full makes fewer than are wanted, and must not seem to cope. So a busy store's rises at once.
+    """
+    if (wanted := rate + min(rate, waiting / CLEARED_IN)) > max(HELP_ABOVE, earlier or 0):
+        return wanted
+    return rate if earlier is None else earlier + SMOOTHING * (rate - earlier)
 
 
 def assign(

@@ -13,9 +13,15 @@ MOST_STOPS = 3
 
 
 def is_cut_off(grid: Grid, now: datetime, store: int, holders: Collection[int], expression: str | None) -> bool:
-    """Whether there are sources that the rule's source expression allows, and none has a link to the store."""
-    sources = usable_sources(grid, now, holders, expression)
+    """Whether the source expression allows some sources that give files, and none has a link to the store."""
+    sources = _giving(grid, store, usable_sources(grid, now, holders, expression))
     return bool(sources) and all(grid.network.is_cut(source, store) for source in sources)
+
+
+def _giving(grid: Grid, store: int, sources: list[int]) -> list[int]:
+    """Without the tapes that bring the store no file. No way round from them would help, but one from another may."""
+    broken = grid.network.broken
+    return [id_ for id_ in sources if not ((one := broken.get((id_, store))) and one.of_recall)] if broken else sources
 
 
 def before_a_way_round(
@@ -43,7 +49,7 @@ def next_stop(
     """
     if not (goal := grid.stores.get(store)) or goal.down or not goal.writable(now):
         return None
-    network, sources = grid.network, usable_sources(grid, now, holders, expression)
+    network, sources = grid.network, _giving(grid, store, usable_sources(grid, now, holders, expression))
     left = {id_ for id_ in grid.sources_for(expression) if id_ not in full and _passes_on(grid.stores[id_], now)}
     left -= {store, *holders}
     reached = {store: 0}  # With the cost from there.

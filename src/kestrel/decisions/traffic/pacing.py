@@ -9,6 +9,7 @@ FLOOR = 8  # Only failures take a limit below this.
 EPOCH = 0.25  # Seconds, at least, between changes.
 HOLD = 6  # Epochs between experiments.
 GAIN, LOSS = 1.15, 0.9
+PROMPT = 0.75  # Seconds. Copies that end so soon have met no queue that is worth avoiding.
 LONGEST_REST = 10.0
 METER_MEMORY = 30.0
 FEW_PACKETS = 16_000  # Bytes.
@@ -25,7 +26,10 @@ class _Move(Enum):
 
 
 class Window:
-    """Doubles while that raises throughput. Then it tries a smaller limit now and then, and undoes that if it costs."""
+    """Doubles while that raises throughput. Then it tries a smaller limit now and then, and undoes that if it costs.
+
+    It also doubles while most copies are prompt. Those go in waves, so an epoch's throughput says little about them.
+    """
 
     def __init__(self, now: float, limit: int = FIRST_LIMIT) -> None:
         self.limit = limit
@@ -33,15 +37,17 @@ class Window:
         self.resumes_at = 0.0
         self._move, self._held = _Move.GROW, 0
         self._rate = self._work = self._rest = 0.0
-        self._reports, self._failures, self._since = 0, 0, now
+        self._reports, self._prompt, self._failures, self._since = 0, 0, 0, now
 
     def restart_epoch(self, now: float) -> None:
         self._work, self._reports, self._failures, self._since, self.pressed = 0.0, 0, 0, now, False
+        self._prompt = 0
 
-    def advanced(self, now: float, work: float) -> None:
+    def advanced(self, now: float, work: float, *, prompt: bool = False) -> None:
         """A copy has finished or reported progress. An epoch lasts until each slot has been heard about once."""
         self._work += work
         self._reports += 1
+        self._prompt += prompt
         self._rest = 0.0
         if self._reports >= self.limit and now - self._since >= EPOCH:
             if self.pressed:
@@ -52,7 +58,8 @@ class Window:
         gained = self._move is _Move.GROW and rate > self._rate * GAIN
         lost = self._move is _Move.SHRINK and rate < self._rate * LOSS
         self._held += 1
-        if gained or lost or self.limit < FLOOR or (self._held > HOLD and self.limit == FLOOR):
+        prompt = 2 * self._prompt > self._reports and not self._failures
+        if gained or lost or prompt or self.limit < FLOOR or (self._held > HOLD and self.limit == FLOOR):
             self._move, self._held, self.limit = _Move.GROW, 0, 2 * self.limit
         elif self._held > HOLD:
             self._move, self._held, self.limit = _Move.SHRINK, 0, max(FLOOR, self.limit * 3 // 4)

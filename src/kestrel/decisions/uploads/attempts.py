@@ -45,6 +45,7 @@ class Restored(Event, frozen=True):
 
 class CopyBegun(Event, frozen=True):
     fresh: int  # An unused incarnation, should the final path have been tried. It also tells this copier from others.
+    lends: bool = False  # Follows from its file and store, under the hold.
 
 
 class CopyGoesOn(Event, frozen=True):
@@ -120,7 +121,9 @@ class MoveUndone(Event, frozen=True):
 def step(attempt: Attempt, event: Event, now: datetime) -> Attempt:
     """An event that has come too late changes nothing, so any number of processes may work on one attempt."""
     if attempt.stage in UNSEALED:
-        return _while_unsealed(attempt, event, now)
+        after = _while_unsealed(attempt, event, now)
+        sealing = after.stage in UNSEALED and after.copying_until
+        return replace(after, lends=False) if after.lends and not sealing else after
     match attempt.stage, event:
         case Stage.SETTLING, Saved():
             return replace(attempt, stage=Stage.SAVED)
@@ -147,14 +150,17 @@ def _while_unsealed(attempt: Attempt, event: Event, now: datetime) -> Attempt:
             return replace(attempt, evidence=Evidence.SEEN)
         case Restored():
             return replace(attempt, restored=True)
-        case CopyBegun(fresh) if not is_being_copied(attempt, now) and not rest(attempt, now):
+        case CopyBegun(fresh, lends) if not is_being_copied(attempt, now) and not rest(attempt, now):
             begun = replace(attempt, seal=Seal.COPY, evidence=Evidence.SEEN, tries=attempt.tries + 1, copier=fresh)
-            return replace(begun, final=fresh if may_be_sealed(attempt) else attempt.final, copying_until=now + LEASE)
+            final = fresh if may_be_sealed(attempt) else attempt.final
+            return replace(begun, final=final, copying_until=now + LEASE, lends=lends)
+        case Guarded(store) if attempt.lends and store not in attempt.guards:
+            return replace(attempt, guards=(*attempt.guards, store))
         case CopyGoesOn(attempt.final) if attempt.copying_until:
             return replace(attempt, copying_until=now + LEASE)
         case CopyFailed(attempt.final, fresh):  # The rest doubles, since nothing of an unlisted file is deleted.
             until = now + timedelta(seconds=2 ** min(attempt.tries - 1, 16))
-            return replace(attempt, final=fresh, copying_until=None, syncing_until=None, resting_until=until)
+            return replace(attempt, final=fresh, copying_until=None, syncing_until=None, resting_until=until, guards=())
         case SyncBegun(attempt.final, syncer) if not (attempt.syncing_until and now < attempt.syncing_until):
             return replace(attempt, syncer=syncer, syncing_until=now + SYNC_LEASE)
         case SyncGoesOn(attempt.syncer) if attempt.syncing_until:
@@ -204,6 +210,11 @@ def may_be_sealed(attempt: Attempt) -> bool:
 
 def is_being_copied(attempt: Attempt, now: datetime) -> bool:
     return attempt.copying_until is not None and now < attempt.copying_until
+
+
+def is_in_hand(attempt: Attempt, now: datetime) -> bool:
+    """Some process has the turn to seal or sync it. Another that asked its store meanwhile could only wait."""
+    return is_being_copied(attempt, now) or (attempt.syncing_until is not None and now < attempt.syncing_until)
 
 
 def rest(attempt: Attempt, now: datetime) -> timedelta:

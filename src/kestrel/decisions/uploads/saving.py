@@ -41,28 +41,35 @@ def after_copy(file: File, source: Replica, copy: Replica, grid: Grid) -> list[E
     Invariant: a file is first listed only once a copy is synced or has settled. With `upload.trust_two_sites` it is
     enough that one copy shows it at two sites at once. An earlier check is not, since a power cut may have followed it.
     """
+    if not source.attempt:
+        return []
+    if source.is_open:  # Its sealed copy was checked while this one was made. No copy has shown that to another site.
+        sealed = (one for one in file.settling if uploading.record_of(one).client == source.incarnation)
+        saved = list(sealed) if file.available else []
+    elif file.still(source) and (
+        file.available or (grid[TRUST_TWO_SITES] and apart(grid.stores[source.store], grid.stores[copy.store]))
+    ):
+        saved = [one for one in file.settling if one.incarnation in (source.incarnation, copy.incarnation)]
+    else:
+        return []
     events = []
-    trusted = grid[TRUST_TWO_SITES] and apart(grid.stores[source.store], grid.stores[copy.store])
-    if file.available or trusted:
-        for replica in (one for one in file.settling if one.incarnation in (source.incarnation, copy.incarnation)):
-            attempt = uploading.take(file, replica, attempts.Saved(), grid)
-            if replica.incarnation in (one.incarnation for one in file.available):
-                events.append(Event(arrival(attempt.copied), file.id, store=replica.store))
+    for replica in saved:
+        attempt = uploading.take(file, replica, attempts.Saved(), grid)
+        if replica.incarnation in (one.incarnation for one in file.available):
+            events.append(Event(arrival(attempt.copied), file.id, store=replica.store))
     return events
 
 
 def needs_new_copy(file: File) -> bool:
     """It is unsaved, and a copy that was written at some earlier time cannot save it."""
-    return bool(file.settling) and not file.available
+    return bool(file.unsaved) and not file.available
 
 
 def cannot_wait(file: File, store: int, grid: Grid) -> bool:
     """Whether a copy that was queued as a repair still is one, and so passes a pause. One copy saves an upload."""
     if needs_new_copy(file):
         begun = {one.store for one in file.replicas if one.state is ReplicaState.COPYING}
-        worth = {
-            id_: max(_worth(file, one, grid.stores[id_], grid) for one in file.settling) for id_ in (store, *begun)
-        }
+        worth = {id_: max(_worth(file, one, grid.stores[id_], grid) for one in file.unsaved) for id_ in (store, *begun)}
         return worth.pop(store) > max([_secured(file, grid), *worth.values()])
     if any(one.state is ReplicaState.BAD and one.store not in file.holders for one in file.replicas):
         return True
@@ -154,7 +161,7 @@ def _is_held_up(file: File, store: int, grid: Grid) -> bool:
 
 
 def _wanted_at(file: File, grid: Grid) -> set[int]:
-    guards = {id_ for one in file.settling for id_ in uploading.record_of(one).guards if id_ in grid.stores}
+    guards = {id_ for one in file.unsaved for id_ in uploading.record_of(one).guards if id_ in grid.stores}
     return guards | {lock.store for lock in file.locks if lock.store > 0 and not lock.leaving}
 
 

@@ -6,13 +6,13 @@ from uuid import UUID
 from msgspec.structs import replace
 
 from kestrel.decisions.files import transitions
-from kestrel.decisions.stores.store_habits import is_s3, seal_from_source, seal_of
+from kestrel.decisions.stores.store_habits import is_s3, saves_copies, seal_from_source, seal_of
 from kestrel.decisions.uploads import attempts
 from kestrel.decisions.uploads.attempts import Event, Faulty, Verified
 from kestrel.model.attempts import GIVEN_UP, HOLD, UNSEALED, Attempt, Evidence, Stage
 from kestrel.model.files import LIVE, DidState, File, Replica, ReplicaState
 from kestrel.model.grid import Grid
-from kestrel.model.settings import UPLOAD_KEEP
+from kestrel.model.settings import TRUST_TWO_SITES, UPLOAD_KEEP
 from kestrel.model.stores import Seal, Store
 
 AMPLE, LAST_PART = 100, 0.1  # A repeat gets room of its own if it fits so often, and leaves this much of the store.
@@ -33,7 +33,7 @@ def begin(
     server: str = "",
 ) -> Replica:
     """Records both paths. The client may write its own `until` then, unless its bytes are at a `source` already."""
-    client = transitions.client_incarnation()
+    client = transitions.client_incarnation(file.name)
     replica = transitions.begin(
         file, store.id, ReplicaState.UPLOADING, keep_until=until, incarnation=client, folder=folder
     )
@@ -131,7 +131,7 @@ def take(file: File, replica: Replica, event: Event, grid: Grid) -> Attempt:
     before, store = record_of(replica), grid.stores[replica.store]
     if isinstance(event, attempts.Unneeded) and is_wanted(file, store.id):
         return before
-    after = attempts.step(before, _in_context(file, replica, event, store), file.seen_at)
+    after = attempts.step(before, _in_context(file, replica, event, store, grid), file.seen_at)
     if after == before:
         return before
     if before.stage not in UNSEALED:
@@ -165,10 +165,14 @@ def kept_paths(file: File, upload: Replica) -> list[Replica]:
     return [upload, file.sealed(upload)] if attempts.was_moved(attempt) else [upload]
 
 
-def _in_context(file: File, upload: Replica, event: Event, store: Store) -> Event:
+def _in_context(file: File, upload: Replica, event: Event, store: Store, grid: Grid) -> Event:
     if isinstance(event, Verified):
         saved, tape = transitions.needs_no_settling(file, store), transitions.goes_to_tape(file, store)
         return replace(event, wanted=is_wanted(file, store.id), saved=saved, tape=tape)
+    if isinstance(event, attempts.CopyBegun):
+        # A redirector may not know the client's path yet. And that path cannot be one of two sites that are trusted.
+        unfit = store.tape or record_of(upload).server or grid[TRUST_TWO_SITES]
+        return replace(event, lends=not (unfit or file.available or saves_copies(store)))
     if isinstance(event, Faulty):
         verified = any(one.state is ReplicaState.ARCHIVING for one in file.replicas)
         others = (record_of(one) for one in open_at(file, store.id) if one.incarnation != upload.incarnation)

@@ -5,6 +5,7 @@ import time
 from collections.abc import Collection, Coroutine, Sequence
 from contextlib import closing, suppress
 from functools import partial
+from typing import Any
 
 import asyncpg
 
@@ -14,7 +15,7 @@ from kestrel.catalogue.db.database import DEADLINE, Database, side_by_side
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.restoring import mending
 from kestrel.client.private_files import write_private
-from kestrel.launcher.database import belonging, founding
+from kestrel.launcher.database import belonging, founding, logins
 from kestrel.launcher.database.group import Group
 from kestrel.launcher.database.postgres import OWNER, connected
 from kestrel.launcher.errors import LaunchError
@@ -26,6 +27,7 @@ from kestrel.model.errors import ServiceUnavailable
 _JOINED = "SELECT EXISTS (SELECT FROM cells JOIN this_cell USING (id) WHERE id = $1)"
 _BEGUN = "SELECT id > 0 FROM this_cell"
 _LISTED = "SELECT EXISTS (SELECT FROM cells WHERE id = $1)"
+_ALL_LISTED = "SELECT array_agg(id) FROM cells"
 _LISTS_OTHERS = "SELECT EXISTS (SELECT FROM cells WHERE id > 0)"
 _CLOSED = "SELECT restored_with IS NOT NULL FROM this_cell"
 _EMPTY = "SELECT restored_with = '{}' FROM this_cell"
@@ -124,7 +126,7 @@ async def lists_others(first: Group) -> bool:
 
 
 async def listed_by(first: Group, groups: Sequence[Group]) -> set[int]:
-    return {group.cell for group in groups if await says(first, _LISTED, group.cell)}
+    return {group.cell for group in groups} & set(await _answer(first, _ALL_LISTED) or ())
 
 
 async def close_unless_listed(first: Group, cell: int) -> str | None:
@@ -146,16 +148,21 @@ async def _close_unless_listed(tx: Tx, cell: int) -> None:
 
 async def says(group: Group, question: str, *arguments: object) -> bool:
     """Not if it has yet to be made or migrated."""
+    return bool(await _answer(group, question, *arguments))
+
+
+async def _answer(group: Group, question: str, *arguments: object) -> Any:
     while True:
         try:
             if group.admin_url:  # Among several nodes, a refused login looks like a silence.
                 async with connected(group.admin_url) as admin:
                     if not await admin.fetch("SELECT FROM pg_database WHERE datname = $1", OWNER, timeout=5):
-                        return False
+                        return None
+                    await logins.admit_later(admin, group.url)  # Or a cell would seem unmade to a new plan.
             async with connected(group.url) as connection:
-                return bool(await connection.fetchval(question, *arguments, timeout=5))
+                return await connection.fetchval(question, *arguments, timeout=5)
         except _UNMADE:
-            return False
+            return None
         except (asyncpg.InterfaceError, asyncpg.InternalClientError, *CONNECTION_ERRORS):
             await asyncio.sleep(0.05)
 
@@ -202,7 +209,7 @@ async def join(first: Group, new: Group, plan: Plan) -> None:
     directory = new.cell in plan.directories
     cell = (await place_of(new))._replace(births=None if new.cell in plan.added else not directory, directory=directory)
     with closing(_database(first)) as db:
-        await joining.join(db, (await place_of(first))._replace(births=True), cell)
+        await joining.join(db, (await place_of(first))._replace(births=True), cell, founding=new.cell not in plan.added)
 
 
 async def spread(first: Group) -> None:

@@ -5,6 +5,7 @@ On one machine of several, each cell is attended to by itself, so that one which
 
 import asyncio
 import logging
+import time
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from functools import partial
@@ -27,6 +28,7 @@ from kestrel.model.node import STEWARD
 
 log = logging.getLogger(__name__)
 
+_ASK_EVERY = 2.0  # Seconds.
 _ITS_SERVER = "the new cell's PostgreSQL"
 _RESTARTS = "the other cells to restart with higher limits, for which each needs all its nodes"
 
@@ -46,6 +48,7 @@ class OtherCells:
         self._listed: set[int] = set()  # By cell 0 at the start. One that answers later may show that it should be.
         self._watching: list[asyncio.Task[None]] = []
         self._vouching = False
+        self._heard_of, self._asking, self._asked_at = set[int](), asyncio.Lock(), 0.0
         self._needed = [group for group in self._groups[1:] if group.cell in self._started and group.admin_url]
 
     async def migrate(self) -> None:
@@ -185,7 +188,8 @@ class OtherCells:
         await wait_until_serving(plan, self._directory, [program.name for program in daemons])
         awaiting("its standbys")
         await group.settle(backed_up=backed_up)
-        awaiting("its backup")
+        if backed_up:
+            awaiting("its backup")
         await backing_up.wait_for_first_cut(plan, group.directory)
         if group.cell in plan.added and not plan.deployed:
             await cells.open_if_new(self._groups[0], group.cell)
@@ -197,10 +201,21 @@ class OtherCells:
         for each in backing_up.programs, programs.services:
             self._supervisor.start(each(self._plan, group.directory))
 
+    async def _hear_of(self, cell: int) -> None:
+        """Of a new cell for which nothing runs here. If all machines kept asking each, none would have time to join."""
+        while cell not in self._heard_of:
+            async with self._asking:
+                if cell not in self._heard_of and time.monotonic() > self._asked_at + _ASK_EVERY:
+                    self._heard_of = await cells.listed_by(self._groups[0], self._groups)
+                    self._asked_at = time.monotonic()
+            await asyncio.sleep(0.5)
+
     async def _admit(self, group: Group) -> None:
         first, awaiting = self._groups[0], partial(self._supervisor.note_cell, group.cell)
         awaiting(_ITS_SERVER)
         if not group.admin_url:
+            if not (first.admin_url or self._plan.processes_in(group.cell) or group.was_seen_to_join):
+                await self._hear_of(group.cell)
             await cells.wait_until_joined(group)
             return await cells.note_addresses(group, self._groups, self._plan)
 

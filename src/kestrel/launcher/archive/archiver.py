@@ -210,13 +210,14 @@ class Archiver:
         elif time.monotonic() > self._next_attempt:
             if outlook.contents.bases and not outlook.base:
                 log.warning("The newest base does not lead to the present. The backup goes on from a new one.")
-            self._copying = asyncio.create_task(self._copy(source.url, series, outlook.contents.bases))
+            self._copying = asyncio.create_task(self._copy(series, outlook))
             self._copying_for = series, source.history
 
-    async def _copy(self, url: str, series: Series, known: list[Base]) -> None:
-        began = time.monotonic()
+    async def _copy(self, series: Series, outlook: _Outlook) -> None:
+        began, job = time.monotonic(), self._job
+        take = bases.take(series, job.admin_url, outlook.contents.bases, job.keep, urgent=not outlook.base)
         try:
-            async with _beside(bases.take(series, url, known)) as taking:
+            async with _beside(take) as taking:
                 while not (await asyncio.wait([taking], timeout=0.5))[0]:
                     await asyncio.to_thread(self._require_room, series)
                 taking.result()

@@ -16,11 +16,12 @@ _AT_ONCE = 256
 
 async def read_back(series: Series, span: Span, until: int) -> None:
     """The span's base, and its archived WAL up to that position. Raises unless they are whole."""
-    try:
-        await bases.verify(folder := series.bases / span.base.name)
-    except ToolFailed as error:
-        await asyncio.to_thread((folder / DAMAGED).touch)
-        raise LaunchError(f"{folder} is damaged: {error.message.splitlines()[0]}") from None
+    for folder in series.folders_of(span.base):
+        try:
+            await bases.verify(folder)
+        except ToolFailed as error:
+            await asyncio.to_thread((folder / DAMAGED).touch)
+            raise LaunchError(f"{folder} is damaged: {error.message.splitlines()[0]}") from None
     numbers = range(span.base.start // SEGMENT, (until - 1) // SEGMENT + 1)
     damaged = []
     for start in range(0, len(numbers), _AT_ONCE):

@@ -36,8 +36,19 @@ def fetch(archive: str, zstd: str, waldump: str, name: str, target: str) -> int:
     else:
         return _ABSENT
     if is_segment:
-        _blank_tablespaces(waldump, int(name[8:16], 16) * 2**32 + int(name[16:], 16) * _SEGMENT, target)
+        _blank_tablespaces(waldump, start := int(name[8:16], 16) * 2**32 + int(name[16:], 16) * _SEGMENT, target)
+        _name_for_parents(name, start, target)
     return 0
+
+
+def _name_for_parents(name: str, start: int, target: str) -> None:
+    """A replay that stops before a timeline began reads its prepared transactions again, under the parent's name."""
+    history = Path(TAIL, f"{name[:8]}.history")
+    for parent, end in map(str.split, history.read_text().splitlines() if history.exists() else []):
+        high, low = (int(half, 16) for half in end.split("/"))
+        if (high << 32 | low) >= start:
+            (alias := Path("pg_wal", f"{int(parent):08X}{name[8:]}")).unlink(missing_ok=True)
+            shutil.copyfile(target, alias)
 
 
 def _blank_tablespaces(waldump: str, start: int, target: str) -> None:

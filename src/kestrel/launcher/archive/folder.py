@@ -125,7 +125,11 @@ class Series:
         return Contents(bases, cuts, segments, backups.spans(sound, held, segments))
 
     def is_damaged(self, base: Base) -> bool:
-        return (self.bases / base.name / DAMAGED).exists()
+        return any(not folder.exists() or (folder / DAMAGED).exists() for folder in self.folders_of(base))
+
+    def folders_of(self, base: Base) -> list[Path]:
+        """All that it needs, its own last."""
+        return [self.bases / name for name in (base.parent, base.name) if name]
 
     def histories(self) -> set[History]:
         """Of the timelines that it has WAL of."""
@@ -184,7 +188,7 @@ class Series:
         """Removes the bases and the WAL that no moment since the horizon needs."""
         with suppress(BlockingIOError), self._unread():
             gone = backups.expired(now.bases, now.spans, horizon)
-            for base in gone:
+            for base in sorted(gone, reverse=True):  # Each increment before its parent.
                 (self.bases / base.name).rename(self.bases / f"{base.name}.expired")
             for folder in self.bases.glob("*.expired"):
                 shutil.rmtree(folder)

@@ -20,13 +20,14 @@ import asyncpg
 from kestrel.catalogue.db.connections import CONNECTION_ERRORS
 from kestrel.decisions.nodes import backups
 from kestrel.decisions.nodes.backups import Cut, Span
+from kestrel.launcher import tether
 from kestrel.launcher.archive import bases, fetching
 from kestrel.launcher.archive.folder import Series, contenders, series_in, unarchived, zstd
 from kestrel.launcher.database import postgres
 from kestrel.launcher.database.postgres import ADMIN, OWNER, Sizing
 from kestrel.launcher.database.tools import ToolFailed
 from kestrel.launcher.errors import LaunchError
-from kestrel.launcher.processes import binaries, roster, tether, unprivileged
+from kestrel.launcher.processes import binaries, roster, unprivileged
 from kestrel.launcher.restoring import backup
 
 _GREATEST_LOSS = timedelta(minutes=1)  # A moment this soon after a span is given that span's end.
@@ -191,6 +192,7 @@ def _prepare(data: Path, choice: Choice, sizing: Sizing, sockets: str) -> None:
         "unix_socket_directories": sockets,
         "fsync": "off",
         "autovacuum": "off",
+        "summarize_wal": "off",
         "hot_standby": "off",
         "max_prepared_transactions": max(2000, sizing.connections),  # The backup's cluster may have had more cells.
         "restart_after_crash": "off",

@@ -1,4 +1,4 @@
-"""Replacing certificates, signing keys and root's password while the cluster works."""
+"""Replacing certificates, signing keys and passwords while the cluster works."""
 
 from contextlib import closing
 from datetime import timedelta
@@ -17,11 +17,15 @@ _STEPS = {
     2: "Step 2 of 3: the new authority signs every certificate.",
     3: "Step 3 of 3: the old authority is no longer trusted.",
 }
+_PASSWORD_STEPS = """1. Copy each machine's plan.json to it.
+2. On one catalogue machine of each cell: kestrel rotate database-password --admit
+3. On one machine after another: kestrel upgrade
+4. On one catalogue machine of each cell: kestrel rotate database-password --retire"""
 
 
 @click.group()
 def rotate() -> None:
-    """Replace certificates, signing keys or root's password."""
+    """Replace certificates, signing keys or passwords."""
 
 
 @rotate.command(cls=ServerCommand)
@@ -89,6 +93,36 @@ def keys(directory: Directory, notice: timedelta, leaked: bool) -> None:
         f"Key {key.id} is published, and starts to sign {when}. Retired {output.plural(len(retired), 'old key')}."
         + warning * bool(stale),
     )
+
+
+@rotate.command("database-password", cls=ServerCommand)
+@directory_option
+@click.option("--admit", is_flag=True, help="On a catalogue machine: accept its plan's password beside the old one.")
+@click.option("--retire", is_flag=True, help="On a catalogue machine: refuse all older ones, if none is in use.")
+@click.option("--leaked", is_flag=True, help="With --retire: end the sessions that still use one.")
+def database_password(directory: Directory, admit: bool, retire: bool, leaked: bool) -> None:
+    """Put a new password for the catalogue into the plans, in the folder that `kestrel deploy` wrote."""
+    from kestrel.launcher.database import founding, logins
+    from kestrel.launcher.planning.deployment import renew_login
+    from kestrel.launcher.planning.plan import Plan
+
+    if leaked and not retire:
+        raise click.UsageError("--leaked goes with --retire.")
+    if not (admit or retire):
+        login = renew_login(directory)
+        return output.show({"login": login}, f"The plans have a new password, as the user {login}.\n{_PASSWORD_STEPS}")
+    if not (urls := [(one.admin_url, one.url) for one in Plan.load(directory).groups(directory) if one.admin_url]):
+        raise LaunchError(f"{directory.root} has no catalogue node. Run this on a catalogue machine.")
+
+    async def run() -> list[str]:
+        for each in urls:
+            await founding.admit(*each)
+        retired = [await logins.retire_earlier(*each, force=leaked) for each in urls if retire]
+        return sorted(set[str]().union(*retired))
+
+    retired = in_catalogue(run())
+    done = f"Retired {output.plural(len(retired), 'earlier password')}." if retire else "The password is accepted."
+    output.show({"retired": retired}, done)
 
 
 @rotate.command("root-password", cls=ServerCommand)

@@ -37,6 +37,22 @@ def binaries(folder: Path) -> None:
     )
 
 
+@click.command("update-postgres", cls=ServerCommand)
+@directory_option
+def update_postgres(directory: Directory) -> None:
+    """Install PostgreSQL's latest minor version, and restart those of this machine's servers that run another."""
+    from kestrel.launcher.processes import restarts
+
+    entries = asyncio.run(restarts.choose(directory, ()))
+    before, after = programs.update_postgres()
+    stale = restarts.with_other_postgres(directory, entries)
+    asyncio.run(restarts.roll(directory, stale, lambda name: output.warn(f"Restarting {name} ...")))
+    output.show(
+        {"before": before, "version": after, "restarted": [entry.name for entry in stale]},
+        f"PostgreSQL is at {after}{f', and was at {before}' * (before != after)}.",
+    )
+
+
 @click.command(cls=ServerCommand)
 @directory_option
 @click.argument("which", nargs=-1)

@@ -110,9 +110,10 @@ class Lone(Single):
     host: str
     admin_password: str = ""  # Known only to that machine.
     bind: str = "127.0.0.1"
+    login: str = OWNER
 
     def url(self, directory: Directory) -> str:
-        return self._url(OWNER, self.password, directory)
+        return self._url(self.login, self.password, directory)
 
     def admin_url(self, directory: Directory) -> str | None:
         return self._url(ADMIN, self.admin_password, directory) if self.admin_password else None
@@ -144,9 +145,10 @@ class Replicated(Catalogue):
     hosted: list[str] = []
     admin_password: str = ""  # Known only to the machines that host a node.
     bind: str = "127.0.0.1"
+    login: str = OWNER  # Whose the `password` is: see `logins`.
 
     def url(self, directory: Directory) -> str:
-        return tls_url(OWNER, self.password, self.group, directory)
+        return tls_url(self.login, self.password, self.group, directory)
 
     def admin_url(self, directory: Directory) -> str | None:
         return tls_url(ADMIN, self.admin_password, self.group, directory) if self.hosted else None

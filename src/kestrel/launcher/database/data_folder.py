@@ -10,6 +10,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from kestrel.decisions.nodes.backups import SEGMENT, parse_position, segment_name, segment_number
+from kestrel.launcher.errors import LaunchError
 from kestrel.launcher.processes import binaries
 
 SEGMENT_NAMES = "[0-9A-F]" * 24  # As a pattern for glob.
@@ -59,6 +60,17 @@ def control(data: Path) -> Control | None:
             [checkpoint] = re.findall(r"Latest checkpoint location: +(\S+)", said.stdout)
             return Control(system, parse_position(checkpoint), bool(re.search("state: +shut down", said.stdout)))
     return None
+
+
+def require_its_programs(data: Path) -> None:
+    """Those of another major version would take a sound disk for a damaged one."""
+    with suppress(OSError):
+        own = (data / "PG_VERSION").read_bytes().strip()
+        if own.isdigit() and (theirs := binaries.postgres_version()).partition(".")[0] != own.decode():
+            raise LaunchError(
+                f"{data} is of PostgreSQL {own.decode()}, but {binaries.program('postgres')} is {theirs}. "
+                "Nothing was changed. See docs/deployment.md#postgresqls-versions."
+            )
 
 
 def holds_wal(data: Path, mark: int) -> bool:

@@ -1,10 +1,10 @@
 """Brings a catalogue from an empty server to one that Kestrel's processes can use."""
 
 import asyncio
+import time
 from collections.abc import Mapping
 from contextlib import closing, suppress
 from functools import partial
-from urllib.parse import urlsplit
 
 import asyncpg
 
@@ -16,6 +16,7 @@ from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.db.releases import migrate_unless_in_use
 from kestrel.catalogue.db.transaction import Gate, Tx
 from kestrel.catalogue.grid import settings, stores
+from kestrel.launcher.database import logins
 from kestrel.launcher.database.contents import Contents, Founding
 from kestrel.launcher.database.postgres import OWNER, connect_when_accepting, connected
 from kestrel.launcher.errors import LaunchError
@@ -65,21 +66,19 @@ async def note_founded(admin_url: str) -> None:
         await connection.execute(f"COMMENT ON ROLE {OWNER} IS '{_NOTE}'")
 
 
-async def create_database(admin_url: str, url: str) -> None:
-    """The owner is no superuser, so its password opens the catalogue's tables but not the catalogue's machines."""
+async def admit(admin_url: str, url: str) -> None:
     connection = await connect_when_accepting(admin_url)
     try:
-        await connection.execute("SET log_min_error_statement = panic")  # A failed statement would log the password.
-        password = await connection.fetchval("SELECT quote_literal($1::text)", urlsplit(url).password)
-        for statement in (
-            f"CREATE ROLE {OWNER} LOGIN PASSWORD {password} IN ROLE pg_monitor",
-            f"CREATE DATABASE {OWNER} OWNER {OWNER}",
-        ):
-            # Several machines may do this at once.
-            with suppress(asyncpg.DuplicateObjectError, asyncpg.DuplicateDatabaseError, asyncpg.UniqueViolationError):
-                await connection.execute(statement)
+        await logins.admit(connection, url)
     finally:
         await connection.close()
+
+
+async def create_database(admin_url: str, url: str) -> None:
+    await admit(admin_url, url)
+    async with connected(admin_url) as connection:
+        with suppress(asyncpg.DuplicateDatabaseError, asyncpg.UniqueViolationError):  # By another machine.
+            await connection.execute(f"CREATE DATABASE {OWNER} OWNER {OWNER}")
 
 
 async def fill(url: str, founding: Founding, changes: Contents) -> None:
@@ -117,8 +116,9 @@ async def wait_until_founded(url: str) -> None:
 
 async def wait_until(url: str, condition: str, *arguments: object) -> None:
     while True:
+        began = time.monotonic()
         with suppress(asyncpg.PostgresError, asyncpg.InterfaceError, asyncpg.InternalClientError, *CONNECTION_ERRORS):
             async with connected(url) as connection:
                 if await connection.fetchval(condition, *arguments, timeout=5):
                     return
-        await asyncio.sleep(0.5)
+        await asyncio.sleep(min(max(0.5, 5 * (time.monotonic() - began)), 2))  # Hundreds of machines may be asking.

@@ -10,7 +10,7 @@ from typing import TypeVar
 
 from kestrel.catalogue.db.connections import CONNECTION_ERRORS
 from kestrel.catalogue.db.migrate import required
-from kestrel.launcher.database import belonging, founding
+from kestrel.launcher.database import belonging, data_folder, founding
 from kestrel.launcher.database.catalogues import Catalogue, Replicated
 from kestrel.launcher.database.postgres import Sizing
 from kestrel.launcher.directory import Directory
@@ -65,6 +65,8 @@ class Group:
 
     def check(self) -> None:
         self.directory.home.mkdir(parents=True, exist_ok=True)
+        for data in self.data_folders.values():
+            data_folder.require_its_programs(data)
         self.catalogue.check(self.directory)
 
     def start(self, supervisor: Supervisor) -> None:
@@ -83,6 +85,8 @@ class Group:
         """Makes the database unless there has been one, and has it filled. Either may be repeated."""
         while True:
             try:
+                if self.admin_url and belonging.was_founded(self.directory):  # The plan may have a new login.
+                    await founding.admit(self.admin_url, self.url)
                 await self._refuse_to_found_again()
                 if self.admin_url:
                     await founding.create_database(self.admin_url, self.url)  # Until this, a founding may begin again.

@@ -30,6 +30,7 @@ CONNECTIONS_PER_API_PROCESS = 6
 # For all of a cell's visitors. Each connection takes over 1 MB of the table of locks, even while it is unused.
 FEWEST_VISITORS, MOST_VISITORS = 200, 1000
 MORE_AT_A_HUB = 500  # Every call needs a hub: cell 0, or one that has the directory.
+CONNECTIONS_AT_CELL_0 = 3  # For each daemon of the other cells, if that is more.
 ONLY_TLS = [f"hostssl {database} all all scram-sha-256" for database in ("all", "replication")]
 _MB = 2**20
 
@@ -75,6 +76,7 @@ def parameters(sizing: Sizing) -> dict[str, str | int]:
         "max_wal_size": f"{sizing.wal_megabytes}MB",
         "checkpoint_timeout": "5min",
         "wal_compression": "lz4",
+        "summarize_wal": "on" if sizing.backed_up else "off",  # It tells an incremental base which pages have changed.
         "wal_init_zero": "off",  # Every commit, and so every look-up, would wait while a new segment is filled.
         "random_page_cost": "1.1",
         "jit": "off",  # Our statements are short; compiling one takes longer than running it.

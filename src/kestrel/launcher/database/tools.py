@@ -10,8 +10,9 @@ from urllib.parse import unquote, urlsplit
 import psutil
 
 from kestrel.catalogue.db.primary import at_server, find_primary, servers_in
+from kestrel.launcher import tether
 from kestrel.launcher.errors import LaunchError
-from kestrel.launcher.processes import binaries, tether
+from kestrel.launcher.processes import binaries
 
 _LAST_WORDS = 2000
 

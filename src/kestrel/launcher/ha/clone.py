@@ -20,11 +20,12 @@ import psutil
 from psycopg.conninfo import make_conninfo
 
 from kestrel.client.private_files import move_durably
+from kestrel.launcher import tether
 from kestrel.launcher.database import data_folder
 from kestrel.launcher.ha import half_rewound
 from kestrel.launcher.ha.copying import DRAFT, draft_prefix, watchful
 from kestrel.launcher.ha.node import LEAST_ROOM
-from kestrel.launcher.processes import binaries, tether
+from kestrel.launcher.processes import binaries
 
 _PATIENCE = 20
 _ABOUT = """SELECT json_build_object('size', pg_tablespace_size('pg_default'),

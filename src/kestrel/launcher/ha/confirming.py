@@ -1,11 +1,15 @@
 """Changes to Patroni, so that every commit waits for a standby, and `naming` says for which."""
 
+import json
 import logging
 import time
 from contextlib import suppress
 from functools import cache
 from typing import Any
 
+from patroni.dcs import SyncState  # type: ignore[import-untyped]
+from patroni.dcs.etcd import catch_etcd_errors  # type: ignore[import-untyped]
+from patroni.dcs.etcd3 import Etcd3, base64_encode  # type: ignore[import-untyped]
 from patroni.exceptions import PatroniException  # type: ignore[import-untyped]
 from patroni.ha import Ha  # type: ignore[import-untyped]
 from patroni.postgresql.config import ConfigHandler  # type: ignore[import-untyped]
@@ -30,6 +34,7 @@ def install() -> None:
     ConfigHandler.set_synchronous_standby_names = _wait_for_nobody
     Ha.process_sync_replication = _name_a_standby
     Ha.watch = _watch_the_standbys
+    Etcd3.name_standby = catch_etcd_errors(_name_unless_started)
 
 
 def _fenced_parameters(handler: ConfigHandler, config: dict[str, Any]) -> Any:
@@ -47,6 +52,19 @@ def _fenced_parameters(handler: ConfigHandler, config: dict[str, Any]) -> Any:
 def _wait_for_nobody(handler: ConfigHandler, names: str | None) -> Any:
     """At a promotion Patroni would let any standby confirm, and at a demotion it would turn the wait off."""
     return _set(handler, NOBODY)
+
+
+def _name_unless_started(dcs: Etcd3, leader: str, standby: str, version: str, start: int) -> SyncState | None:
+    """Like `write_sync_state`, with one more condition."""
+    state = json.dumps(dcs.sync_state(leader, [standby], 0))
+    revisions = {dcs.sync_path: version, dcs.client_path(f"starts/{standby}"): start}
+    unchanged = [{"key": base64_encode(key), "target": "MOD", "mod_revision": at} for key, at in revisions.items()]
+    put = {"request_put": {"key": base64_encode(dcs.sync_path), "value": base64_encode(state)}}
+    answer = dcs.retry(dcs._client.call_rpc, "/kv/txn", {"compare": unchanged, "success": [put]})
+    if not answer.get("succeeded"):
+        dcs._client._restart_watcher()  # Its copy of the keys may be out of date.
+        return None
+    return SyncState.from_node(answer["header"]["revision"], state)
 
 
 @cache

@@ -10,11 +10,12 @@ from typing import Any
 import aiohttp
 import msgspec
 
-from kestrel.launcher.ha.node import Address
+from kestrel.launcher.ha.node import NODE_NAMES, Address
 
 SCOPE = "kestrel"
 _HEAD_START = 0.2
 _PREFIX = f"/service/{SCOPE}/"
+_CLONING = "cloning/"
 _PARCEL = f"/parcel/{SCOPE}"  # Too large to be part of every view.
 
 
@@ -37,6 +38,13 @@ class View:
     def system(self) -> str:
         """The catalogue's system identifier. It is empty until one has been founded."""
         return self.values.get("initialize", b"").decode()
+
+    @property
+    def about_to_be_cloned(self) -> list[str]:
+        return [key.removeprefix(_CLONING) for key, value in self.values.items() if key.startswith(_CLONING) and value]
+
+    def announced_at(self, standby: str) -> int:
+        return self.revisions[_CLONING + standby]
 
     @property
     def history(self) -> list[list[Any]]:
@@ -74,6 +82,9 @@ class Consensus:
         """Writes a key of our own beside Patroni's, and returns its revision."""
         return int((await self.call("kv/put", _pair(key, value)))["header"]["revision"])
 
+    async def note_if_unchanged(self, view: View, key: str, value: bytes) -> bool:
+        return await self._change(view, {"request_put": _pair(key, value)})
+
     async def adopt(self, system: str, primary: str) -> None:
         """Tells a new etcd of a catalogue that exists, and of the one node that may lead it."""
         sync = msgspec.json.encode({"leader": primary, "quorum": 0, "sync_standby": None})
@@ -109,6 +120,13 @@ class Consensus:
             requests.append({"request_put": _pair(member, b"{}") | {"ignore_lease": True}})
         return await self._change(view, *requests)
 
+    async def announce_clone(self, view: View, standby: str) -> bool:
+        """Before its disk is removed. This and `name_successor` exclude each other, whatever each has seen."""
+        return await self.note_if_unchanged(view, _CLONING + standby, b"yes")
+
+    async def end_announcement(self, view: View, standby: str) -> None:
+        await self._change(view, {"request_put": _pair(_CLONING + standby, b"")}, also=[_CLONING + standby])
+
     async def name_successor(self, view: View, standby: str, timeline: int, *, to_follow: bool = False) -> bool:
         """Patroni also wants it on the latest timeline, and among the members that the last primary knew.
 
@@ -118,12 +136,13 @@ class Consensus:
         first, second = (standby, view.last_primary) if to_follow else (view.last_primary, standby)
         sync = {"leader": first, "quorum": 0, "sync_standby": second}
         ended = [line for line in view.history if line[0] < timeline]
-        return await self._change(
+        return not view.about_to_be_cloned and await self._change(
             view,
             {"request_put": _pair("sync", msgspec.json.encode(sync))},
             {"request_put": _pair("history", msgspec.json.encode(ended))},
             {"request_delete_range": {"key": _encode(f"{_PREFIX}failsafe")}},
             {"request_put": _pair(f"given-up/{view.last_primary}", b"%d" % view.revisions["sync"])},
+            also=[_CLONING + name for name in NODE_NAMES],
         )
 
     async def hand_lead_to(self, name: str) -> None:
@@ -132,11 +151,11 @@ class Consensus:
             if member.get("name") == name:
                 await self.call("maintenance/transfer-leadership", {"targetID": str(member["id"])})
 
-    async def _change(self, view: View, *requests: dict[str, Any]) -> bool:
-        """Takes effect only if the lease and the synchronous standby are still as in `view`."""
+    async def _change(self, view: View, *requests: dict[str, Any], also: Sequence[str] = ()) -> bool:
+        """Takes effect only if the lease, the synchronous standby and the keys in `also` are still as in `view`."""
         unchanged = [
             {"key": _encode(_PREFIX + key), "target": "MOD", "mod_revision": view.revisions.get(key, 0)}
-            for key in ("leader", "sync")
+            for key in ("leader", "sync", *also)
         ]
         return bool((await self.call("kv/txn", {"compare": unchanged, "success": requests})).get("succeeded"))
 

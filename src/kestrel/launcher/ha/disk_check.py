@@ -58,8 +58,9 @@ class _DiskCheck:
             with suppress(Unanswered):
                 view = await self._consensus.view()
                 if not (awaited := await (self._join(view) if view.system else self._found(view))):
-                    return await holders.note_start(self._node, self._consensus)
-                if awaited != said and self._looks >= _LOOKS_IN_SILENCE:
+                    if await holders.note_start(self._node, self._consensus, view):
+                        return
+                elif awaited != said and self._looks >= _LOOKS_IN_SILENCE:
                     log.warning("%s does not start: %s.", self._node.name, said := awaited)
             self._looks += 1
             await asyncio.sleep(_EVERY)

@@ -79,11 +79,16 @@ def is_sealed(node: Node, view: View) -> bool:
     return False
 
 
-async def note_start(node: Node, consensus: Consensus) -> None:
-    """From here on, no earlier state of the disk passes for the latest."""
-    await consensus.note(f"starts/{node.name}", token := secrets.token_hex().encode())
+async def note_start(node: Node, consensus: Consensus, view: View) -> bool:
+    """From here on, no earlier state of the disk passes for the latest, and no name is given for one.
+
+    It fails if a name has been given since `view`, in which the disk was found fit.
+    """
+    if not await consensus.note_if_unchanged(view, f"starts/{node.name}", token := secrets.token_hex().encode()):
+        return False
     with suppress(OSError):  # On a full disk it goes without a seal.
         await asyncio.to_thread(write_private, _token(node.data), token, durable=False)
+    return True
 
 
 def seal(data: Path) -> None:

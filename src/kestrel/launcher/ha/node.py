@@ -13,7 +13,7 @@ import aiohttp
 import msgspec
 
 from kestrel.launcher.database import data_folder
-from kestrel.launcher.database.postgres import ADMIN
+from kestrel.launcher.database.postgres import ADMIN, OWNER
 from kestrel.launcher.directory import Directory
 from kestrel.launcher.ha.odometer import Odometer
 
@@ -34,10 +34,10 @@ class Address(msgspec.Struct, frozen=True):
 
 
 def tls_url(user: str, password: str, addresses: Iterable[Address], directory: Directory) -> str:
-    """For the database that has the user's name."""
+    """For the administrator's own database, or else the catalogue's."""
     hosts = ",".join(f"{address.host}:{address.postgres}" for address in addresses)
-    ca_file = quote(str(directory.identity.ca_file))
-    return f"postgresql://{user}:{password}@{hosts}/{user}?sslmode=verify-full&sslrootcert={ca_file}"
+    ca_file, database = quote(str(directory.identity.ca_file)), ADMIN if user == ADMIN else OWNER
+    return f"postgresql://{user}:{password}@{hosts}/{database}?sslmode=verify-full&sslrootcert={ca_file}"
 
 
 @dataclass(frozen=True, slots=True)

@@ -23,8 +23,8 @@ from pathlib import Path
 from typing import NoReturn
 
 from kestrel.client.private_files import sync
+from kestrel.launcher import tether
 from kestrel.launcher.ha import counted
-from kestrel.launcher.processes import tether
 
 _EVERY = 0.5
 _SIZE = 8

@@ -137,7 +137,7 @@ class SteppingOut:
                 return OUT_OF_REACH
             unfollowed = unfollowed + 1 if able and self._is_unfollowed(view) else 0
             due = unfollowed >= _TO_FOLLOW and not unfollowed % _SECOND
-            if due and (successor := await successor_of_unfollowed(self._node)):
+            if due and not view.about_to_be_cloned and (successor := await successor_of_unfollowed(self._node)):
                 self._succession = partial(self._consensus.name_successor, view, *successor)
                 return _UNFOLLOWED
             flaw = self._flaw_as_primary(view)

@@ -35,7 +35,9 @@ async def name_successor_if_due(
             return False
         return cannot_start or not holders.usable_end(node, view)
 
-    if view.leader or view.synchronous or view.last_primary != node.name or not await asyncio.to_thread(is_lost):
+    if view.leader or view.synchronous or view.last_primary != node.name or view.about_to_be_cloned:
+        return
+    if not await asyncio.to_thread(is_lost):
         return
     standings = await _standings(node, session, node.others)
     if len(standings) == len(node.others) and await asyncio.to_thread(is_lost):

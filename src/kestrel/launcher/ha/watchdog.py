@@ -20,6 +20,7 @@ import asyncpg
 
 from kestrel.decisions.nodes.fitness import BEAT
 from kestrel.launcher.database import belonging, data_folder
+from kestrel.launcher.database.stalls import Stillness
 from kestrel.launcher.ha import (
     eras,
     etcd_lead,
@@ -47,6 +48,7 @@ log = logging.getLogger(__name__)
 _REFUSAL = 1.0  # The seconds of silence for which a refused connection counts: that server is not slow but dead.
 _STRANDED_LOOKS = 30  # A second apart.
 _SLOW_LOOKS = 1800  # If it has the WAL. A fresh clone on a slow disk may spend minutes on one segment.
+_ANNOUNCED_LOOKS = 10
 _TO_GIVE_WAY = 10.0
 _FAILED_STARTS = 6  # In a row, some seconds apart.
 _LOOKS_WITHOUT_SERVER = 30  # While Patroni tries to start one.
@@ -68,6 +70,7 @@ async def watch(node: Node, silence: timedelta, standby_silence: timedelta, role
             watchdog.depose_silent_primary(silence),
             watchdog.rescue_stranded_standby(),
             watchdog.rescue_broken_standby(),
+            watchdog.end_announcements(),
             watchdog.step_down_when_full(stepping_out.reports),
             watchdog.give_way_when_full(stepping_out.reports),
             stuck.end_stuck_processes(node, watchdog.leader_now),
@@ -192,8 +195,24 @@ class _Watchdog:
         return state in ("starting", "start failed") or not data_folder.control(data)
 
     async def _clone_again(self, reason: str) -> None:
-        log.warning("%s %s: cloning it again.", self._node.name, reason)
-        await ask_patroni(self._session, self._node.address, "POST", "reinitialize", {"force": True})
+        with suppress(Unanswered):
+            if self._is_spare() and await self._consensus.announce_clone(self.view, self._node.name):
+                log.warning("%s %s: cloning it again.", self._node.name, reason)
+                await ask_patroni(self._session, self._node.address, "POST", "reinitialize", {"force": True})
+
+    async def end_announcements(self) -> None:
+        """Once Patroni has had time to act on one, the disk speaks for itself again."""
+        node, announced = self._node, Stillness[int](_ANNOUNCED_LOOKS)
+        while True:
+            await asyncio.sleep(1)
+            view = self.view
+            counts = node.name in view.about_to_be_cloned and (
+                not await asyncio.to_thread(roster.find_postmaster, node.data)  # Its Patroni may wait for a leader.
+                or await ask_patroni(self._session, node.address, "GET", "patroni")
+            )
+            if announced.among([view.announced_at(node.name)] if counts else []):
+                with suppress(Unanswered):
+                    await self._consensus.end_announcement(view, node.name)
 
     def _is_spare(self) -> bool:
         """Whether another node leads our own catalogue and answers, and no commit depends on us."""

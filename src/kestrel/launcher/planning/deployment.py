@@ -4,12 +4,15 @@ import ipaddress
 import time
 from collections import Counter
 from pathlib import Path
+from typing import Any
 
 import msgspec
 
 from kestrel.client.private_files import write_private
+from kestrel.launcher.database import logins
 from kestrel.launcher.database.catalogues import Lone, Replicated
 from kestrel.launcher.database.contents import Contents, Founding
+from kestrel.launcher.database.postgres import OWNER
 from kestrel.launcher.directory import Directory
 from kestrel.launcher.errors import LaunchError
 from kestrel.launcher.ha.node import NODE_NAMES, Address
@@ -34,6 +37,7 @@ class Passwords(msgspec.Struct):
     root: str = msgspec.field(default_factory=new_password)
     database: str = msgspec.field(default_factory=new_password)
     admin: str = msgspec.field(default_factory=new_password)
+    login: str = OWNER  # The one that `database` is of.
 
 
 def deploy(cluster_file: Path, home: Directory) -> list[Directory]:
@@ -78,6 +82,27 @@ def deploy(cluster_file: Path, home: Directory) -> list[Directory]:
     issue_certificates(home, renew=False)
     write_client_config(home, api_urls, passwords.root)
     return [home.machine(host) for host in plans]
+
+
+def renew_login(home: Directory) -> str:
+    """Gives each plan the next login, and returns its name. In a local cluster's folder, or in a deployment's."""
+    machines = sorted(home.machines(), key=lambda machine: machine.plan.stat().st_mtime_ns)  # The latest stays so.
+    plans, saved = {machine.root: Plan.load(machine) for machine in machines}, home.root / "passwords.json"
+    if not saved.exists() and any(plan.deployed for plan in plans.values()):
+        raise LaunchError(f"{home.root} is one machine's folder. Use the folder that `kestrel deploy` wrote.")
+    every = [one for plan in plans.values() for one in (plan.catalogue, *plan.cells)]
+    if not (catalogues := [one for one in every if isinstance(one, Lone | Replicated)]):
+        raise LaunchError(f"No catalogue of {home.root} is one that Kestrel runs and that other machines can reach.")
+    passwords = msgspec.json.decode(saved.read_bytes(), type=Passwords) if saved.exists() else Passwords()
+    passwords.login = logins.after([passwords.login, *(one.login for one in catalogues)])
+    passwords.database = new_password()
+    if saved.exists():
+        write_private(saved, msgspec.json.encode(passwords))
+    for one in catalogues:
+        one.login, one.password = passwords.login, passwords.database
+    for machine in machines:
+        plans[machine.root].save(machine)
+    return passwords.login
 
 
 def _has_several_sites(grid: GridFile) -> bool:
@@ -143,10 +168,11 @@ def _name_nodes(cluster: ClusterFile, cell: int, earlier: Plan | None) -> list[A
 
 def _catalogue(host: str, nodes: list[Address], passwords: Passwords) -> Lone | Replicated:
     hosted = [node.name for node in nodes if node.host == host]
-    password, admin, bind = passwords.database, passwords.admin if hosted else "", _bind(host)
+    access: dict[str, Any] = {"login": passwords.login, "password": passwords.database, "bind": _bind(host)}
+    access["admin_password"] = passwords.admin if hosted else ""
     if len(nodes) == 1:
-        return Lone(host=nodes[0].host, port=nodes[0].postgres, password=password, admin_password=admin, bind=bind)
-    return Replicated(group=nodes, password=password, hosted=hosted, admin_password=admin, bind=bind)
+        return Lone(host=nodes[0].host, port=nodes[0].postgres, **access)
+    return Replicated(group=nodes, hosted=hosted, **access)
 
 
 def _count_processes(cluster: ClusterFile, plans: dict[str, Plan]) -> None:

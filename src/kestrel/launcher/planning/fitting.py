@@ -19,19 +19,24 @@ SMALL = 8  # Cores. Each further one brings the catalogue `LEAST_MEMORY`.
 TENTHS = {"api": 4, "daemons": 3, "catalogue": 3}  # Of a cluster's CPU, under the daily mix.
 # On a machine that runs all three parts. Few, busy processes take far less CPU than many, since their batches are full.
 CORES_A_PROCESS = {"api": 5, REGISTRAR: 5, "mover": 6, "reaper": 6, "evaluator": 14, "verifier": 32}
-CORES_AN_API_WITH_CELLS = 3.5  # A call then costs it more.
+APIS_A_FINDER = 4
 CORES_FOR_A_REGISTRAR = 4
 
 
-def processes(
-    role: str, cores: int, parts: Collection[str] = tuple(TENTHS), cells: int = 1, *, several: bool = False
-) -> int:
-    """For each of the `cells` that share a machine which runs those `parts`. The cluster may have `several`."""
+def processes(role: str, cores: int, parts: Collection[str] = tuple(TENTHS), cells: int = 1) -> int:
+    """For each of the `cells` that share a machine which runs those `parts`."""
     whole = cores * 10 / sum(TENTHS[part] for part in parts)
-    each = CORES_AN_API_WITH_CELLS if role == "api" and several else CORES_A_PROCESS.get(role, math.inf)
+    each = CORES_A_PROCESS.get(role, math.inf)
     if role == REGISTRAR and whole < CORES_FOR_A_REGISTRAR:
         return 0
+    if role == "mover":  # One is full with the work of eight cores.
+        return math.ceil(whole / each / cells)
     return max(1, round(whole / each) if role in ("api", REGISTRAR) else math.ceil(whole // each / cells))
+
+
+def finders(apis: int) -> int:
+    """With several cells. A lone API process has nobody to share its statements with."""
+    return math.ceil(apis / APIS_A_FINDER) if apis > 1 else 0
 
 
 def catalogue_memory(cores: int, servers: int) -> int:

@@ -19,7 +19,7 @@ from kestrel.launcher.planning.options import Options
 from kestrel.launcher.processes.readers import Reader
 from kestrel.launcher.processes.standins import Standin
 from kestrel.model.grid_file import StoreEntry
-from kestrel.model.node import API_ROLES, REGISTRAR, STEWARD
+from kestrel.model.node import AIDES, API_ROLES, FINDER, STEWARD
 from kestrel.model.stores import StoreKind
 
 
@@ -87,7 +87,7 @@ class Plan(msgspec.Struct, kw_only=True):
             roles += [*daemons, STEWARD] if self.cells else daemons
         cores = self.options["machine.cores"] or (self.most_cores if at_most else self._usable_cores())
         counts = {role: self._processes(role, cores) for role in roles}
-        return {role: count for role, count in counts.items() if count or role != REGISTRAR}
+        return {role: count for role, count in counts.items() if count or role not in AIDES}
 
     def _usable_cores(self) -> int:
         return min(fitting.cores_here(), self.most_cores) if self.deployed else fitting.cores_here()
@@ -95,11 +95,13 @@ class Plan(msgspec.Struct, kw_only=True):
     def _processes(self, role: str, cores: int) -> int:
         if (given := self.options[f"processes.{role}"]) is not None:
             return int(given)
+        if role == FINDER:
+            return fitting.finders(self._processes("api", cores)) if self.cells else 0
         parts = {"api" if each == "api" else "daemons" for each in self.roles}
         cells = set(self.cell_numbers if self.daemon_cells is None else self.daemon_cells) - set(self.directories)
         sharing = 1 if role in API_ROLES else max(1, len(cells))
         parts = {*parts, "catalogue"} if self._servers else parts
-        return fitting.processes(role, cores, parts, sharing, several=bool(self.cells))
+        return fitting.processes(role, cores, parts, sharing)
 
     @property
     def sizing(self) -> Sizing:
@@ -116,7 +118,8 @@ class Plan(msgspec.Struct, kw_only=True):
             connections += CONNECTIONS_PER_VISITOR * others * daemons
             wanted = postgres.CONNECTIONS_PER_API_PROCESS * (here + self.processes_elsewhere - daemons)
             visitors = min(max(wanted, postgres.FEWEST_VISITORS), postgres.MOST_VISITORS)
-            visitors += postgres.MORE_AT_A_HUB if cell in (0, *self.directories) else 0
+            of_others = 0 if cell else postgres.CONNECTIONS_AT_CELL_0 * others * daemons
+            visitors += max(postgres.MORE_AT_A_HUB, of_others) if cell in (0, *self.directories) else 0
             connections = min(connections, CONNECTIONS_PER_PROCESS * daemons + visitors)
         connections += options["catalogue.spare_connections"]
         cores = min(filter(None, (options["machine.cores"], fitting.cores_here())))  # No more memory than there is.

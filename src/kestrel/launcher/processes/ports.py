@@ -34,6 +34,8 @@ def _reserve(port: int) -> bool:
     """Leaves a closed connection on the port. A server may bind it all the same, but this strict bind may not."""
     with socket.socket() as listener:
         try:
+            with socket.socket() as probe:  # It fails if any address of this machine has the port.
+                probe.bind(("", port))
             listener.bind(("127.0.0.1", port))
             listener.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
             listener.listen()

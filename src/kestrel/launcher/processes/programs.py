@@ -15,7 +15,8 @@ from kestrel.model.node import API_ROLES
 from kestrel.standin.spec import StandinSpec
 
 URGENT_ROLES = (*API_ROLES, "evaluator", "mover")  # Somebody is waiting for these.
-# Python's objects then lie on huge pages. That saves 5% of the CPU, for 10 to 110 MB in each process of a busy role.
+# Python's objects then lie on huge pages. That saves 5% of the CPU, for 10 to 110 MB in each process of a busy role,
+# and 170 kB more for each TLS connection.
 HUGE_PAGES = {"PYTHONMALLOC": "mimalloc", "MIMALLOC_ALLOW_LARGE_OS_PAGES": "1"}
 BUSY_ROLES = (*URGENT_ROLES, "reaper")
 

@@ -13,9 +13,10 @@ from msgspec import structs
 
 from kestrel.catalogue.db import migrate
 from kestrel.catalogue.db.connections import CONNECTION_ERRORS
+from kestrel.launcher import tether
 from kestrel.launcher.directory import Directory
 from kestrel.launcher.planning.plan import Plan
-from kestrel.launcher.processes import renewal, tether
+from kestrel.launcher.processes import renewal
 from kestrel.launcher.processes.readiness import api_is_serving
 from kestrel.launcher.processes.roster import Entry, Roster, Running
 from kestrel.launcher.processes.supervisor import kestrel_run

@@ -3,6 +3,9 @@
 import asyncio
 from collections.abc import Callable, Sequence
 from contextlib import suppress
+from pathlib import Path
+
+import psutil
 
 from kestrel.launcher.database.founding import wait_until_founded
 from kestrel.launcher.directory import Directory
@@ -11,10 +14,11 @@ from kestrel.launcher.ha import eras, switch_over
 from kestrel.launcher.ha.health import wait_until_redundant
 from kestrel.launcher.ha.node import NODE_NAMES
 from kestrel.launcher.planning.plan import Plan
+from kestrel.launcher.processes import binaries
 from kestrel.launcher.processes.listing import list_processes
 from kestrel.launcher.processes.readiness import wait_until_serving
 from kestrel.launcher.processes.relief import relieved
-from kestrel.launcher.processes.roster import Entry, Roster
+from kestrel.launcher.processes.roster import Entry, Roster, find_postmaster
 from kestrel.model.spelling import suggestion
 
 
@@ -30,6 +34,17 @@ async def choose(directory: Directory, words: Sequence[str]) -> list[Entry]:
     primary = {row["program"] for row in rows if row.get("primary")}
     names = dict.fromkeys(row["program"] for row in rows if not words or {row["role"], row["name"]} & set(words))
     return [running.entries[name] for name in sorted(names, key=lambda name: name in primary)]
+
+
+def with_other_postgres(directory: Directory, entries: Sequence[Entry]) -> list[Entry]:
+    """Those whose server was started from other programs than the next would be."""
+    wanted, stale = binaries.program("postgres").resolve(), set[str]()
+    for group in Plan.load(directory).groups(directory):
+        for name, data in group.data_folders.items():
+            with suppress(psutil.NoSuchProcess):
+                if (server := find_postmaster(data)) and Path(server.cmdline()[0]).resolve() != wanted:
+                    stale.add(group.directory.program(name, *["patroni"] * bool(group.nodes)))
+    return [entry for entry in entries if entry.name in stale]
 
 
 def hold(directory: Directory, entries: Sequence[Entry]) -> None:

@@ -31,6 +31,7 @@ class Table(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_fiel
     log_readings: bool = False
     processes: Annotated[int, msgspec.Meta(ge=1, le=256)] = 1
     dialect: str = "plain"
+    copies_at_once: Annotated[int, msgspec.Meta(ge=1)] | None = None  # In place of its dialect's limits.
     capacity: str | None = None  # What the disk really takes, whatever the catalogue was told.
     archive_delay: str = "0.3s"  # The rest is for tape.
     mount_delay: str = "0.3s"
@@ -74,6 +75,9 @@ class Standin(msgspec.Struct, frozen=True):
         table = self.table
         if table.dialect not in DIALECTS:
             raise InvalidObject(f"{table.dialect!r} is not a dialect: use one of {', '.join(DIALECTS)}.")
+        dialect = DIALECTS[table.dialect]
+        if table.copies_at_once:
+            dialect = msgspec.structs.replace(dialect, copies_at_once=table.copies_at_once, copies_from_one_source=0)
         tape = TapeSpec(
             archive_delay=_seconds(table.archive_delay),
             mount_delay=_seconds(table.mount_delay),
@@ -97,7 +101,7 @@ class Standin(msgspec.Struct, frozen=True):
             log_readings=table.log_readings,
             delay=_seconds(table.delay),
             capacity=_bytes(table.capacity),
-            dialect=DIALECTS[table.dialect],
+            dialect=dialect,
             processes=table.processes,
             sync=options["standin.sync"],
             synthetic=options["standin.synthetic"],

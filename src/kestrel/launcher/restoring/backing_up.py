@@ -3,7 +3,7 @@
 import asyncio
 import logging
 import time
-from contextlib import closing
+from contextlib import closing, suppress
 from functools import partial
 
 from kestrel.catalogue.db.database import Database
@@ -12,6 +12,7 @@ from kestrel.launcher.archive.archiver import Job
 from kestrel.launcher.directory import Directory, cell_folder
 from kestrel.launcher.planning.plan import Plan
 from kestrel.launcher.processes.supervisor import Program, kestrel_run
+from kestrel.model.errors import ServiceUnavailable
 
 log = logging.getLogger(__name__)
 
@@ -48,11 +49,14 @@ async def declare(plan: Plan, directory: Directory) -> bool:
 
 
 async def wait_for_first_cut(plan: Plan, directory: Directory) -> None:
-    """So that whatever is done once the cluster is ready can be restored. If not, it says why."""
+    """So that whatever is done once the cluster is ready can be restored. If not, it says why.
+
+    An outage must not end the start, which would stop this machine's node too.
+    """
     if not (mine := job(plan, directory)):
         return
     deadline = time.monotonic() + _FIRST_CUT
-    with closing(Database(mine.url, "launcher", size=1)) as db:
+    with suppress(ServiceUnavailable), closing(Database(mine.url, "launcher", size=1)) as db:
         began = await db.read(lambda tx: tx.wall())
         while time.monotonic() < deadline:
             for one in await db.read(reports.listed):

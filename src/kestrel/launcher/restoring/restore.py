@@ -23,7 +23,7 @@ from kestrel.catalogue.policy import quotas
 from kestrel.catalogue.restoring import in_place, origins, replaced, reports, stamps
 from kestrel.catalogue.restoring.replaced import Replaced, Unreadable, attempt
 from kestrel.catalogue.views import feed, webhooks
-from kestrel.launcher.database import root_password
+from kestrel.launcher.database import logins, root_password
 from kestrel.launcher.database.one_primary import one_primary
 from kestrel.launcher.database.postgres import ADMIN, connected, quoted, with_database
 from kestrel.launcher.directory import Directory
@@ -66,7 +66,7 @@ async def staged_beside(
     admin_url = group.admin_url or with_database(group.url, ADMIN)
     async with one_primary(admin_url, _AGAIN) as one, connected(admin_url := one.url(admin_url)) as admin:
         url = one.url(group.url)
-        owner = await admin.fetchval(_OWNER, live, unquote(urlsplit(url).username or ""))
+        owner = await admin.fetchval(_OWNER, live, logins.acts_as(unquote(urlsplit(url).username or "")))
         await _drop_abandoned(admin, live)
         now = await _own_second(admin, live)
         staged, retired = f"{live}_restoring_{now:{_STAMP}}", f"{live}_until_{now:{_STAMP}}"

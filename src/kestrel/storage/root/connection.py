@@ -1,9 +1,12 @@
-"""One root:// connection. It has TLS before it has a token, and takes one request at a time."""
+"""One root:// connection. It has TLS before it has a token, and takes answers only in the order of their requests."""
 
 import asyncio
 import ssl
 import struct
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable, Generator
+from dataclasses import dataclass
+from functools import partial
+from typing import Any
 
 from kestrel.storage.root import protocol
 from kestrel.storage.root.protocol import ANSWER, NUMBER, Status, Verb
@@ -24,6 +27,20 @@ class Redirected(Exception):
         self.place = host, port
 
 
+class OutOfTurn(ValueError):
+    """The server has put a request off, or answered a later one first. So they may have been done in another order."""
+
+
+@dataclass(slots=True)
+class _Sent:
+    """Unlike a coroutine, it may be dropped with its connection."""
+
+    answer: Callable[[], Awaitable[bytes]]
+
+    def __await__(self) -> Generator[Any, None, bytes]:
+        return self.answer().__await__()
+
+
 BROKEN = (OSError, EOFError, ValueError, struct.error)  # What a peer raises that is away, or speaks something else.
 
 
@@ -31,6 +48,7 @@ class Connection:
     def __init__(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         self._reader, self._writer = reader, writer
         self.redirects = False  # Its peer holds no files itself.
+        self._latest = 0  # The number of the last request.
 
     def close(self) -> None:
         """The server then closes the file that was open."""
@@ -57,27 +75,27 @@ class Connection:
         elif ways.strip(b"\0"):
             raise Refused("it lets nobody sign in with a token. It needs `sec.protocol ztn`")
 
-    async def ask(self, verb: Verb, parameters: bytes = b"", data: bytes = b"") -> bytes:
-        while True:
-            self._writer.write(protocol.request(verb, parameters, data))
-            status, body = await self._message()
-            if status != Status.WAIT:
-                return _meaning(status, body)
-            await asyncio.sleep(max(1, NUMBER.unpack_from(body)[0]))
+    def ask(self, verb: Verb, parameters: bytes = b"", data: bytes = b"") -> Awaitable[bytes]:
+        """It is sent at once. Several may be, and are then awaited in turn."""
+        self._latest = self._latest % 0xFFFF + 1
+        self._writer.write(request := protocol.request(verb, parameters, data, self._latest))
+        return _Sent(partial(self._answer, request, self._latest))
 
-    async def _answer(self) -> bytes:
-        return _meaning(*await self._message())
-
-    async def _message(self) -> tuple[int, bytes]:
+    async def _answer(self, request: bytes = b"", expected: int = 0) -> bytes:
         while True:
-            status, length = ANSWER.unpack(await self._reader.readexactly(ANSWER.size))
+            number, status, length = ANSWER.unpack(await self._reader.readexactly(ANSWER.size))
             if not 0 <= length <= protocol.LONGEST:
                 raise ValueError("it speaks another protocol")
             body = await self._reader.readexactly(length)
             if status == Status.DEFERRED:
-                return ANSWER.unpack_from(body, 8)[0], body[8 + ANSWER.size :]
-            if status != Status.COMING:
-                return status, body
+                (number, status, _), body = ANSWER.unpack_from(body, 8), body[8 + ANSWER.size :]
+            if number != expected or (status in (Status.WAIT, Status.COMING) and expected != self._latest):
+                raise OutOfTurn("it answers out of turn")
+            if status == Status.WAIT and request:
+                await asyncio.sleep(max(1, NUMBER.unpack_from(body)[0]))
+                self._writer.write(request)
+            elif status != Status.COMING:
+                return _meaning(status, body)
 
 
 def _meaning(status: int, body: bytes) -> bytes:

@@ -5,8 +5,10 @@ from enum import IntEnum
 
 HANDSHAKE = struct.pack(">5i", 0, 0, 0, 4, 2012)
 VERSION = 0x511
-REQUEST = struct.Struct(">2xH16si")  # The verb, its parameters, and the length of what follows.
-ANSWER = struct.Struct(">2xHi")  # The status, and that length.
+REQUEST = struct.Struct(
+    ">HH16si"
+)  # A number that its answer repeats, the verb, its parameters, and the length of what follows.
+ANSWER = struct.Struct(">HHi")  # That number, the status, and that length.
 NUMBER = struct.Struct(">i")  # An error, a redirect and a wait begin with one, and go on with text.
 GREETING = struct.Struct(">iI")  # A server's version and its flags.
 TRUNCATION = struct.Struct(">4sq")  # A file's handle, and its new size.
@@ -55,9 +57,9 @@ def device_and_size(status: bytes) -> tuple[int, int]:
     return int(identity) & 0xFFFF_FFFF, int(size)
 
 
-def request(verb: Verb, parameters: bytes = b"", data: bytes = b"") -> bytes:
-    return REQUEST.pack(verb, parameters, len(data)) + data
+def request(verb: Verb, parameters: bytes = b"", data: bytes = b"", number: int = 0) -> bytes:
+    return REQUEST.pack(number, verb, parameters, len(data)) + data
 
 
-def answer(status: Status, data: bytes = b"") -> bytes:
-    return ANSWER.pack(status, len(data)) + data
+def answer(status: Status, data: bytes = b"", number: int = 0) -> bytes:
+    return ANSWER.pack(number, status, len(data)) + data

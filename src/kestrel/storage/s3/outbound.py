@@ -42,7 +42,7 @@ class Outbound:
             await self._api_answers(source, source_path)
         ends = source.id, destination.id
         if self._missed_at is not None or not self._may_pull(ends):
-            await self._webdav.carry(self._s3, source, source_path, destination, path, progress, not_after or inf)
+            await self._webdav.carry(self._s3, source, source_path, destination, path, progress, not_after or inf, sums)
             return False
         try:
             synced = await self._webdav.copy(source, source_path, destination, path, progress, token, not_after, sums)

@@ -40,7 +40,9 @@ MOST_MISSES = 8  # Unusual answers in a row that bring that about. One that does
 AT_ONE_DOOR = 8  # Files that follow one look at the marker, in turn, where a look speaks only for its connection.
 
 
-class _Asked(Struct, gc=False):
+class _Asked(Struct):
+    """The collector must see it, since an error in its outcome refers back to it."""
+
     path: str
     facts: Facts
     outcome: asyncio.Future[Any]
@@ -101,7 +103,7 @@ class Lists:
         if not reply or reply.status >= TOO_MANY or self._misses[store.id] >= MOST_MISSES:
             self._wary_until[store.id] = time.monotonic() + WARY_FOR
         if reply and reply.status == TOO_MANY:
-            self._session.busy.slow_down(store)
+            self._session.busy.slow_down(store, reply.header("retry-after"))
 
     def note_hit(self, store: Store) -> None:
         self._misses.pop(store.id, None)

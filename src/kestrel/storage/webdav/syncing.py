@@ -13,7 +13,7 @@ from kestrel.model.stores import Store
 from kestrel.net.clock import clock
 from kestrel.storage.errors import Failure, StorageError
 from kestrel.storage.root import protocol
-from kestrel.storage.root.connection import BROKEN, Connection, Redirected, Refused
+from kestrel.storage.root.connection import BROKEN, Connection, OutOfTurn, Redirected, Refused
 from kestrel.storage.root.protocol import Errno, Verb
 from kestrel.storage.trial import FOLDER
 from kestrel.storage.webdav.session import Session
@@ -26,6 +26,7 @@ _MOST_REDIRECTS = 4
 _LOCKED_FOR, _PAUSE = 3.0, 0.2  # Seconds for which a file that somebody has open is waited for.
 
 Place = tuple[str, int]
+Request = tuple[Verb, bytes, bytes]
 
 
 class Syncs:
@@ -33,6 +34,7 @@ class Syncs:
         self._session = session
         self._idle: dict[tuple[str, Place], dict[Connection, asyncio.TimerHandle]] = defaultdict(dict)
         self._turns: dict[int, asyncio.Semaphore] = defaultdict(lambda: asyncio.Semaphore(_AT_ONCE))
+        self._one_by_one: set[str] = set()  # The URLs of stores that have answered out of turn.
 
     def close(self) -> None:
         for key, idle in self._idle.items():
@@ -46,52 +48,46 @@ class Syncs:
         """
         async with self._turns[store.id]:
             try:
-                async with asyncio.timeout(self._session.timeout + _LOCKED_FOR):
-                    place, connection, opened = await self._open(store, path)
-                try:
-                    async with asyncio.timeout(2 * self._session.timeout + size / SYNCING_RATE):
-                        handle, (device, found) = opened[:4], protocol.device_and_size(opened[12:])
-                        try:
-                            if synced := found == size and await allowed():
-                                await self._require_name_on(device, connection, store, path)
-                                await connection.ask(Verb.TRUNCATE, protocol.TRUNCATION.pack(handle, size))
-                                await connection.ask(Verb.SYNC, handle)
-                        except Refused:  # The check that follows could be quicker than the connection's end.
-                            await connection.ask(Verb.CLOSE, handle)
-                            raise
-                        await connection.ask(Verb.CLOSE, handle)
-                        if synced:
-                            await self._sync_log(connection, store)
-                except BaseException:
-                    connection.close()
-                    raise
+                with suppress(OutOfTurn):
+                    if store.url not in self._one_by_one:
+                        return await self._sync(store, path, size, allowed, together=True)
+                self._one_by_one.add(store.url)
+                return await self._sync(store, path, size, allowed, together=False)
             except (Refused, Redirected, *BROKEN) as error:
                 raise _failure(store, error) from None
+
+    async def _sync(
+        self, store: Store, path: str, size: int, allowed: Callable[[], Awaitable[bool]], *, together: bool
+    ) -> bool:
+        async with asyncio.timeout(self._session.timeout + _LOCKED_FOR):
+            place, connection, opened = await self._open(store, path)
+        try:
+            async with asyncio.timeout(2 * self._session.timeout + size / SYNCING_RATE):
+                handle, (device, found) = opened[:4], protocol.device_and_size(opened[12:])
+                if synced := found == size and await allowed():
+                    _judge(device, *await _answers(connection, self._steps(store, path, handle, size), together))
+                else:
+                    await connection.ask(Verb.CLOSE, handle)
+        except BaseException:
+            connection.close()
+            raise
         self._keep((store.url, place), connection)
         return synced
 
-    async def _require_name_on(self, device: int, connection: Connection, store: Store, path: str) -> None:
-        """XRootD syncs no folder. A name is committed with its file only if one file system has both."""
-        folder = _named(store, path.rpartition("/")[0], self._session.store_wide(store, "read"))
-        if protocol.device_and_size(await connection.ask(Verb.STAT, b"", folder))[0] != device:
-            raise Refused(
-                "its name and its bytes lie on different file systems, as with `oss.space`. "
-                "Only Kestrel's checksum program can sync both"
-            )
-
-    async def _sync_log(self, connection: Connection, store: Store) -> None:
+    def _steps(self, store: Store, path: str, handle: bytes, size: int) -> list[Request]:
         """At its start XRootD deletes each file whose end is not in `ofs.persist`'s log, which may lie on a disk.
 
-        It syncs that log only when a write begins. So one is begun, in a folder that does not exist.
+        It syncs that log only when a write begins. So the last step begins one, in a folder that does not exist.
         """
+        folder = _named(store, path.rpartition("/")[0], self._session.store_wide(store, "read"))
         nowhere = _named(store, f"{FOLDER}/{secrets.token_hex(8)}/none", self._session.store_wide(store, "create"))
-        try:
-            await connection.ask(Verb.OPEN, protocol.OPENING.pack(protocol.AS_NEW | protocol.UNTIL_CLOSED), nowhere)
-        except Refused as refusal:
-            if refusal.errno != Errno.NOT_FOUND:
-                raise
-        else:
-            raise Refused("it makes folders unasked, as no plain disk does")
+        return [
+            (Verb.STAT, b"", folder),
+            (Verb.TRUNCATE, protocol.TRUNCATION.pack(handle, size), b""),
+            (Verb.SYNC, handle, b""),
+            (Verb.CLOSE, handle, b""),
+            (Verb.OPEN, protocol.OPENING.pack(protocol.AS_NEW | protocol.UNTIL_CLOSED), nowhere),
+        ]
 
     async def _open(self, store: Store, path: str) -> tuple[Place, Connection, bytes]:
         url = urlsplit(store.url)
@@ -144,6 +140,39 @@ class Syncs:
     def _drop(self, key: tuple[str, Place], connection: Connection) -> None:
         self._idle[key].pop(connection).cancel()
         connection.close()
+
+
+async def _answers(connection: Connection, requests: list[Request], together: bool) -> list[bytes | Refused]:
+    """XRootD does a connection's requests in turn, so `together` they take one round trip. If not, it is OutOfTurn.
+
+    A refusal stops nothing, so the file is closed before the check that follows.
+    """
+    asked = (connection.ask(*request) for request in requests)
+    answers: list[bytes | Refused] = []
+    for one in list(asked) if together else asked:
+        try:
+            answers.append(await one)
+        except Refused as refusal:
+            answers.append(refusal)
+    return answers
+
+
+def _judge(device: int, *answers: bytes | Refused) -> None:
+    """XRootD syncs no folder. A name is committed with its file only if one file system has both."""
+    folder, *steps, write = answers
+    if isinstance(folder, Refused):
+        raise folder
+    if protocol.device_and_size(folder)[0] != device:
+        raise Refused(
+            "its name and its bytes lie on different file systems, as with `oss.space`. "
+            "Only Kestrel's checksum program can sync both"
+        )
+    if refusal := next((one for one in steps if isinstance(one, Refused)), None):
+        raise refusal
+    if not isinstance(write, Refused):
+        raise Refused("it makes folders unasked, as no plain disk does")
+    if write.errno != Errno.NOT_FOUND:
+        raise write
 
 
 def _named(store: Store, path: str, token: str) -> bytes:

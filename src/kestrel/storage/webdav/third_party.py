@@ -3,7 +3,7 @@
 import re
 import time
 from abc import ABC, abstractmethod
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 
 from kestrel.decisions.stores.store_habits import habits_of, is_s3, syncs_pulls
@@ -12,7 +12,7 @@ from kestrel.model.throttling import TOO_MANY
 from kestrel.net.client import Reply
 from kestrel.net.clock import clock
 from kestrel.net.wire import HttpError, NoConnection, Silent
-from kestrel.storage.driver import Permit
+from kestrel.storage.driver import Permit, Sums
 from kestrel.storage.errors import Failure, StorageError, TooSmall, failure_of, says_full
 from kestrel.storage.signposts import signpost
 from kestrel.storage.tokens import needs_decoding, url_of
@@ -94,6 +94,7 @@ class _Copy(ABC):
 @dataclass(slots=True)
 class Pull(_Copy):
     root: str = ""  # The destination's at one of its data servers, if the copy is sent straight there.
+    hints: Mapping[str, str] | None = None
 
     async def attempt(self) -> Answer | None:
         """None once the destination reports success, or its answer if it would not start."""
@@ -126,6 +127,7 @@ class Pull(_Copy):
         headers = {  # Old XRootD needs exactly this letter case.
             "Authorization": self.session.store_wide(self.destination, "create"),
             **way,
+            **(self.hints or {}),
             "Overwrite": "F",
             "Credential": "none",
             "RequireChecksumVerification": "false",
@@ -198,3 +200,7 @@ class Push(_Copy):
 
     def _failed(self, text: str) -> StorageError:
         return self._error(text, None, Failure.OTHER)
+
+
+def hints_in(sums: Sums | None) -> dict[str, str]:
+    return {"ArchiveMetadata": sums.archive_metadata} if sums and sums.archive_metadata else {}

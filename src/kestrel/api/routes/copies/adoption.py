@@ -79,7 +79,8 @@ async def register_existing(call: Call, body: Adoption) -> list[Adopted]:
         did, dataset = parse_did(file.did), parse_did(file.dataset) if file.dataset else None
         md5 = bytes.fromhex(file.md5) if file.md5 else None
         upload = Upload(did, file.bytes, parse_adler32(file.adler32), store.name, author, dataset, md5, file.guid)
-        return registrar.existing(replace(upload, afresh=not body.imported, numbered=call.numbered_try), file.path)
+        upload = replace(upload, afresh=not body.imported, guid_binds=bool(file.guid) and not body.imported)
+        return registrar.existing(replace(upload, numbered=call.numbered_try), file.path)
 
     given = [attempt(existing, file) for file in body.files]
     if body.refused or any(isinstance(one, KestrelError) for one in given):

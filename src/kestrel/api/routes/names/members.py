@@ -16,6 +16,7 @@ from kestrel.catalogue.names.dids import Entry
 from kestrel.catalogue.names.listings import Description
 from kestrel.model.errors import DataIdentifierNotFound, FileConsistencyMismatch, InvalidObject, ReplicaNotFound
 from kestrel.model.files import DidKind
+from kestrel.model.guids import parse_guid
 from kestrel.model.names import Did, parse_adler32
 
 
@@ -83,14 +84,23 @@ async def _to_register(call: Call, parent: Did | None, name: str, members: list[
     files = await FILES.together(call, ids) if ids else []
     there = {one.did: one.datasets for one in files if one and store.id in one.holders}
     dataset = (await ENTRIES.one(call, parent)).id if parent and there else None
-    new = []
+    done = [one for one in members if dataset in there.get(one.did, ())]
+    new, settled = [], {one.did for one in done} - await _with_other_guids(call, done)
     for one in members:
         if one.did in known and known[one.did].kind is not DidKind.FILE:
             continue  # Workflows name their store when they fill a container too.
-        if dataset in there.get(one.did, ()):
+        if one.did in settled:
             continue
         if one.adler32 or one.md5 or one.bytes is not None or one.pfn or one.meta:
             new.append(one.as_file())
         elif one.did in known and one.did not in there:
             raise ReplicaNotFound(f"{store.name} has no replica of {one.did}. To register one, give its checksum.")
     return new
+
+
+async def _with_other_guids(call: Call, members: list[NewMember]) -> set[Did]:
+    """Those that state a GUID which their files do not have."""
+    stated = [(one.did, parse_guid(guid)) for one in members if (guid := (one.meta or {}).get("guid"))]
+    found = await DESCRIPTIONS.each(call, [did for did, _ in stated]) if stated else []
+    pairs = zip(stated, found, strict=True)
+    return {did for (did, guid), file in pairs if isinstance(file, Description) and file.guid != guid}

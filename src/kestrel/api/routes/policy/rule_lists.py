@@ -13,19 +13,21 @@ from kestrel.api.batching.subjects import ENTRIES
 from kestrel.api.call import Call
 from kestrel.api.cells import rule_cells
 from kestrel.api.reads import sources
-from kestrel.api.rules import rule_views
+from kestrel.api.rules import rule_views, waiting
 from kestrel.api.rules.rule_views import RuleInfo, Seen, completed, describe, see
 from kestrel.api.table import Input, Who, route
 from kestrel.catalogue.copies import lookups
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.names import homes
 from kestrel.catalogue.people import accounts
-from kestrel.catalogue.policy import rule_listings, rule_search, rules
+from kestrel.catalogue.policy import approvals, rule_listings, rule_search, rules
+from kestrel.catalogue.policy.approvals import Waiting
 from kestrel.catalogue.policy.rule_search import Among, Wanted
 from kestrel.decisions.files import lock_states
 from kestrel.decisions.files.lock_states import LockView
 from kestrel.model.cells import home_of
 from kestrel.model.errors import InvalidObject
+from kestrel.model.files import DidKind
 from kestrel.model.names import Did
 from kestrel.model.rules import Rule, RuleState
 
@@ -74,7 +76,7 @@ _STATES: dict[str, Among | None] = {
     **dict.fromkeys(["REPLICATING", "R", "STUCK", "S", "WAITING_APPROVAL", "W", "INJECT", "I"], Among.UNSETTLED),
     **dict.fromkeys(["SUSPENDED", "U"], Among.PAUSED),
 }
-_TYPES = ("FILE", "DATASET", "CONTAINER", "ARCHIVE", "F", "D", "C", "A")
+_TYPES = {word: kind for kind in DidKind for word in _spellings(kind.name)} | dict.fromkeys(_spellings("ARCHIVE"))
 FEW_RULES = 10
 
 
@@ -88,7 +90,7 @@ _SHOWN: Merged[list[UUID], dict[UUID, Seen]] = Merged(_shown, writes=False)
 
 
 async def _on_dids(tx: Tx, dids: list[int]) -> list[list[Seen] | None]:
-    """None for a DID with too many rules to share a read."""
+    """None for a DID with too many rules to share a read, or with any that wait for approval."""
     found = await rule_listings.few_on(tx, dids, FEW_RULES)
     seen = {one.reading.rule.id: one for one in await see(tx, [rule for its in found.values() for rule in its])}
     shown = {did: [seen[rule.id] for rule in its if rule.id in seen] for did, its in found.items()}
@@ -107,14 +109,20 @@ async def _one(call: Call, id_: UUID) -> tuple[Rule, RuleInfo]:
 
 @route("GET", "/rules/{rule_id}", Who.USER)
 async def show_rule(call: Call, rule_id: UUID) -> RuleInfo:
-    return (await _one(call, rule_id))[1]
+    async def live() -> RuleInfo:
+        return (await _one(call, rule_id))[1]
+
+    async def asked(one: Waiting) -> RuleInfo:
+        return rule_views.of_waiting(call.grid, one)
+
+    return await waiting.either(call, rule_id, live, asked)
 
 
 @route("GET", "/rules", Who.USER, unbounded=True)
 async def list_rules(call: Call, query: RuleFilter) -> AsyncIterator[list[RuleInfo]]:
     state, account = (query.state or "").upper(), query.account
     if state not in _STATES:
-        raise InvalidObject(f"A rule is OK, REPLICATING, STUCK or SUSPENDED, not {query.state!r}.")
+        raise InvalidObject(f"A rule is OK, REPLICATING, STUCK, SUSPENDED or WAITING_APPROVAL, not {query.state!r}.")
     if query.did_type is not None and query.did_type.upper() not in _TYPES:
         raise InvalidObject(f"A rule is on a FILE, DATASET or CONTAINER, not {query.did_type[:100]!r}.")
     if query.name and not query.scope:
@@ -124,16 +132,28 @@ async def list_rules(call: Call, query: RuleFilter) -> AsyncIterator[list[RuleIn
     if did and (few := await _ON_DIDS.one(call, did.id)) is not None:
         yield query.sift([info for _, info in await completed(call, few)])
         return
+    if not (kind := _TYPES.get((query.did_type or "").upper())) and query.did_type:  # Nothing is an archive.
+        return
+    asked = {}  # They are read first, so that one which is approved meanwhile is not missed.
+    if state in ("", "W", "WAITING_APPROVAL") and not query.subscription_id:
+        find = partial(approvals.find, subject=did.id if did else None, account=owner.id if owner else None)
+        each = [await call.read(find, at=home_of(did.id))] if did else await call.everywhere(find)
+        asked = {one.uuid.hex: rule_views.of_waiting(call.grid, one) for found in each for one in found}
+        if state:
+            yield query.sift(list(asked.values()))
+            return
     if did:
         pages = rule_views.listed(call, partial(rule_listings.on_did, did=did.id), [home_of(did.id)])
     else:
         subscription = None if query.subscription_id is None else min(int(query.subscription_id, 16), 2**63 - 1)
-        wanted = Wanted(
-            owner.id if owner else None, query.scope, query.rse_expression, query.activity, subscription, _STATES[state]
-        )
+        words = query.scope, query.rse_expression, query.activity
+        wanted = Wanted(owner.id if owner else None, *words, subscription, _STATES[state], kind)
         pages = rule_views.listed(call, await rule_search.matching(call.context.db, wanted))
     async for page in pages:
+        for one in page if asked else ():
+            asked.pop(one.id, None)
         yield query.sift(page)
+    yield query.sift(list(asked.values()))
 
 
 @route("GET", "/accounts/{account}/rules", Who.USER, unbounded=True)
@@ -180,7 +200,7 @@ async def _dataset_locks(call: Call, page: list[Rule], dataset: int, did: Did) -
 
 @route("GET", "/rules/{rule_id}/locks", Who.USER)
 async def list_locks(call: Call, rule_id: UUID) -> AsyncIterator[list[LockInfo]]:
-    rule, info = await _one(call, rule_id)
+    rule, info = await waiting.either(call, rule_id, partial(_one, call, rule_id))
     async for names, locks in _locks_beneath(call, Did(info.scope, info.name), [rule.id]):
         yield [
             LockInfo(*names[lock.file], call.grid.stores[lock.store].name, info.id, info.account, lock.state)

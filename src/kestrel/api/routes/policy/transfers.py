@@ -2,6 +2,7 @@
 
 import re
 from collections.abc import AsyncIterator
+from contextlib import suppress
 from functools import partial
 from uuid import UUID
 
@@ -10,16 +11,18 @@ import msgspec
 from kestrel.api.call import Call
 from kestrel.api.cells import rule_cells
 from kestrel.api.rucio_forms import rucio_adler32, rucio_date
+from kestrel.api.rules import waiting
 from kestrel.api.table import Input, Who, route
 from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.db.interleaving import interleaved
 from kestrel.catalogue.db.transaction import Tx
+from kestrel.catalogue.lifecycle import recall_lines
 from kestrel.catalogue.names import dids
 from kestrel.catalogue.policy import explanation, progress
 from kestrel.catalogue.policy.explanation import Request
-from kestrel.decisions.reports.explaining import Explanation
+from kestrel.decisions.reports.explaining import FOR_RECALL, RECALLED, Explanation, with_waits
 from kestrel.decisions.traffic.closures import closures
-from kestrel.model.errors import InvalidObject, RequestNotFound
+from kestrel.model.errors import InvalidObject, RequestNotFound, ServiceUnavailable
 from kestrel.model.grid import Grid
 from kestrel.model.names import Did
 from kestrel.model.rules import Rule
@@ -75,8 +78,15 @@ class Link(Input):
 @route("GET", "/v1/rules/{rule_id}/explanation", Who.USER, unbounded=True)
 async def explain_rule(call: Call, rule_id: UUID) -> Explanation:
     """The rule's unfinished copies by cause and store. The counts go by whole tasks, so they may be a little high."""
-    each, whole = await rule_cells.in_each_part(call, rule_id, explanation.of)
-    return explanation.of_all(each, whole) if whole else each[0]
+    look = partial(rule_cells.in_each_part, call, rule_id, explanation.of)
+    each, whole = await waiting.either(call, rule_id, look)
+    told = explanation.of_all(each, whole) if whole else each[0]
+    if any(group.cause in (FOR_RECALL, RECALLED) for group in told.groups):
+        [rule] = (await rule_cells.read(call, [rule_id])).values() or [None]
+        with suppress(ServiceUnavailable):
+            waits = await call.read(partial(recall_lines.waiting, rule=rule.rule.id)) if rule else []
+            return with_waits(told, call.grid, clock.of(0).now(), waits)
+    return told
 
 
 @route("GET", "/rules/{rule_id}/analysis", Who.USER, unbounded=True)
@@ -88,7 +98,7 @@ async def examine_rule(call: Call, rule_id: UUID) -> Analysis:
         stuck = (await explanation.stuck_requests(tx, rule.id))[:MOST_EXAMINED]
         return now.error if now else None, [_stuck(tx.grid, each) for each in stuck]
 
-    found, whole = await rule_cells.in_each_part(call, rule_id, look)
+    found, whole = await waiting.either(call, rule_id, partial(rule_cells.in_each_part, call, rule_id, look))
     error = whole.error if whole else found[0][0]
     return Analysis(error or "This rule is not stuck.", [one for _, stuck in found for one in stuck][:MOST_EXAMINED])
 

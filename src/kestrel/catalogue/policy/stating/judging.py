@@ -37,6 +37,7 @@ class Accepted(NamedTuple):
     plan: Plan | None  # None if this request had been accepted before.
     did: int = 0  # Of a new rule.
     threatened: bool = True  # False once no order to erase is known to concern its data.
+    waits: str = ""  # For whose approval, in words. It is no rule until then.
 
 
 class Planned(NamedTuple):

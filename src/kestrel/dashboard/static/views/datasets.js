@@ -31,7 +31,7 @@ export async function datasets(query) {
   const command = files.length ? `kestrel dataset show ${quoted(files[0].did)}`
     : inScope.length ? `kestrel dataset list ${quoted(`${named}:*`)}` : listing(matching, scope, pattern);
   const body = [
-    title("Datasets"),
+    title("Datasets", h(".end", h("a", { href: address("campaigns") }, "Lifetime campaigns"))),
     filters("datasets", query, ["q", "Part of a name, a scope, scope:pattern with *, or a file's whole name"]),
     card(null, null,
       table(found.slice(0, MOST), "Nothing matches. A file is found only by its whole name.",

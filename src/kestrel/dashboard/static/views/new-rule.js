@@ -78,7 +78,7 @@ export async function newRule(query) {
       tell(banner("warn", `${error.message} The rule may have been made. Pressing again makes no second one.`), button);
     const make = () => send(request, false).then(({ id }) => go("rule", { id }), (error) => (error.status >= 429 ? unanswered : refuse)(error));
     tell(
-      banner("ok", "This rule would be accepted. Nothing has been changed yet."),
+      banner("ok", `This rule would ${plan.waits ? "wait for approval" : "be accepted"}. Nothing has been changed yet.`),
       troubles,
       warnings([...plan.understood.filter((line) => line.includes("ERASED")), ...plan.notes]),
       facts({

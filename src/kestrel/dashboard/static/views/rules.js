@@ -4,6 +4,7 @@ import { count, dated, duration, percent, plural, quoted, size, when } from "../
 import {
   badge, banner, bar, card, columns, didLink, facts, filters, key, link, refusedFilter, ruleLink, storeLink, table, tabs, title,
 } from "../parts.js";
+import { waitingRule } from "./approvals.js";
 import { causeName } from "./problems.js";
 
 // A rule that waits only for an upload, for tape or for a lost file has nothing queued, and yet is not satisfied.
@@ -63,7 +64,7 @@ export async function rules(query) {
   if (found instanceof Error) return refusedFilter("Rules", form, found);
   const states = { active: "In progress", stuck: "Stuck", all: "All" };
   const body = [
-    title(cause ? `Stuck rules: ${causeName(query)}` : did ? `Rules on ${did}` : "Rules", tabs("rules", { account }, "state", state, states), h(".end", form)),
+    title(cause ? `Stuck rules: ${causeName(query)}` : did ? `Rules on ${did}` : "Rules", tabs("rules", { account }, "state", state, states), h(".end", link("Waiting for approval", "approvals", {}), form)),
     causes.length > 0 && card("By cause", null, table(causes, "",
       ["Cause", (one) => link(causeName(one), "rules", { state, cause: one.cause, store: one.store })],
       ["Rules", (one) => count(one.rules), "figure"], ["Since", (one) => when(one.since), "figure"],
@@ -85,7 +86,7 @@ const waits = (groups) =>
     ["At fault", (one) => one.at_fault && storeLink(one.at_fault)],
     ["Files", (one) => count(one.files), "figure"],
     ["Since", (one) => one.since && when(one.since), "figure"],
-    ["Next try", (one) => one.next_attempt && when(one.next_attempt), "figure"],
+    ["Next try", (one) => (one.next_attempt || one.expected_start) && when(one.next_attempt || one.expected_start), "figure"],
     ["Who can act", (one) => one.who_can_act, "prose"]);
 
 export const wants = (terms, one) =>
@@ -121,8 +122,10 @@ function pauseButton(id, paused) {
 
 export async function rule(query) {
   const id = await wholeId(query.id);
-  const [terms, { groups, seconds_left }, { rules: [one] }] = await Promise.all([
-    get(route("rules", id)), get(route("v1", "rules", id, "explanation")), get("/v1/overview/rules", { id }),
+  const terms = await get(route("rules", id));
+  if (terms.state === "WAITING_APPROVAL") return waitingRule(terms);
+  const [{ groups, seconds_left }, { rules: [one] }] = await Promise.all([
+    get(route("v1", "rules", id, "explanation")), get("/v1/overview/rules", { id }),
   ]);
   const rate = groups.reduce((sum, group) => sum + (group.rate ?? 0), 0);
   const left = seconds_left > 0 && duration(Math.max(1, seconds_left)) + (one.state === "STUCK" ? ", for what is not stuck" : "");

@@ -1,0 +1,1 @@
+"""Bulk-loads the archive of the mix as the packer would have left it. Each cell writes its share, and asks no other."""

@@ -1,0 +1,1 @@
+SELECT index_later('tasks_deletions', 'tasks', '(store, since) WHERE job = ''reap''');
