@@ -1,3 +1,3 @@
 """Kestrel keeps an experiment's files where its rules say."""
 
-__version__ = "0.6.0"
+__version__ = "0.7.0"
