@@ -1,4 +1,4 @@
-"""Runs new and changed tests again and again: `make repeat`. One that fails once in 15 runs passes most single trials."""
+"""Runs new and changed tests again and again: `make repeat`. One that fails 1 run in 15 passes most single trials."""
 
 import argparse
 import ast

@@ -1,6 +1,17 @@
 from tests.repeat import changed_tests, git
 
-OLD = "def test_same():\n    pass\n\n\n@mark(1)\ndef test_marked():\n    pass\n\n\ndef test_cut():\n    one()\n    two()\n"
+OLD = """
+def test_same():
+    pass
+
+@mark(1)
+def test_marked():
+    pass
+
+def test_cut():
+    one()
+    two()
+"""
 
 
 def test_the_new_and_changed_tests_are_chosen(tmp_path):
