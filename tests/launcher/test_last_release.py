@@ -27,7 +27,7 @@ from tests.support.released import (
     released_source,
 )
 
-LAST_MIGRATION = dict(zip(RELEASES, ("0007", "0067", "0410", "1240", "2020"), strict=True))
+LAST_MIGRATION = dict(zip(RELEASES, ("0007", "0067", "0410", "1240", "2020", "4720"), strict=True))
 MOMENTS = """SELECT attrelid::regclass::text, attname FROM pg_attribute JOIN pg_class c ON c.oid = attrelid
     WHERE atttypid = 'timestamptz'::regtype AND relkind = 'r' AND relnamespace = 'public'::regnamespace
         AND relname !~ '^(clock|clock_gaps|last_changes|migrations|restores|revocations|signing_keys|tokens)$'"""
@@ -166,11 +166,12 @@ def test_a_second_restore_of_its_backups_takes_only_what_somebody_took(tmp_path)
             assert names - {"root", "ada"} == {"kept"}, those
 
 
-def test_the_scripts_that_its_processes_start_are_where_they_were(tmp_path):
+@pytest.mark.parametrize("commit", RELEASES[4:])
+def test_the_scripts_that_its_processes_start_are_where_they_were(tmp_path, commit):
     """Those processes work on from the install until the upgrade."""
-    source = released_source(tmp_path, RELEASES[-1])
+    source = released_source(tmp_path, commit)
     scripts = {path.relative_to(source) for path in source.rglob("*.py") if '== "__main__"' in path.read_text()}
-    assert Path("kestrel/launcher/tether.py") in scripts
+    assert "tether.py" in {script.name for script in scripts}
     assert [script for script in scripts if not (Path(kestrel.__file__).parents[1] / script).exists()] == []
 
 

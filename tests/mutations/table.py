@@ -30,7 +30,10 @@ OF_COMPLETION = "cells/test_completion.py::test_"
 OF_DOOMING = "unit/test_dooming.py::test_"
 OF_DIRECTORY = "cells/test_directory.py::test_"
 CLAIMS = "catalogue/migrations/4401_packed_claims.sql"
-PACKED_PATHS, OF_PACKED_PATHS = "catalogue/migrations/5500_packed_paths.sql", "catalogue/test_packed_paths.py::test_"
+PACKED_PATHS = "catalogue/migrations/5500_packed_paths.expand.sql"
+OF_PACKED_PATHS = "catalogue/test_packed_paths.py::test_"
+ERASED_IN_PACKS = "catalogue/migrations/4900_erased_in_packs.expand.sql"
+NEW_PACKS = "catalogue/migrations/9000_new_packs.final.sql"
 PACKS, OF_PACKS = "catalogue/migrations/4400_packs.sql", "catalogue/test_packs.py::test_"
 STARTS, OF_VOUCHING = "catalogue/migrations/2500_vouched_starts.sql", "cells/test_vouching.py::test_"
 PUT_BACK = f"{OF_VOUCHING}a_directory_that_went_back_gives_no_name_out_twice_so_no_upload_joins_a_hidden_dataset"
@@ -757,10 +760,10 @@ MUTATIONS = {
         PACKS, "taken IS NOT NULL", f"{OF_PACKS}a_name_is_not_free_while_its_file_is_being_packed_or_afterwards"
     ),
     "packing-a-held-file": Mutation(
-        PACKS, " WHERE pg_try_advisory_xact_lock(id));", ");", f"{OF_PACKS}a_held_file_is_passed_over"
+        NEW_PACKS, " WHERE pg_try_advisory_xact_lock(id));", ");", f"{OF_PACKS}a_held_file_is_passed_over"
     ),
     "packing-under-a-reservation": Mutation(
-        PACKS,
+        NEW_PACKS,
         "NOT near && reserved.dids",
         "true",
         f"{OF_PACKS}a_file_that_waits_for_a_copy_or_for_its_rules_reservation_stays_loose",
@@ -772,7 +775,7 @@ MUTATIONS = {
         f"{OF_PACKS}a_file_leaves_a_run_that_the_packer_is_rewriting",
     ),
     "loosening-without-the-hold": Mutation(
-        PACKS,
+        ERASED_IN_PACKS,
         "pg_advisory_xact_lock(id)) FROM (SELECT id",
         "id) FROM (SELECT id",
         f"{OF_PACKS}a_guid_is_given_to_a_file_that_is_being_packed",

@@ -14,11 +14,11 @@ import pytest
 from kestrel.launcher.processes import ports
 from tests.support.cluster import Cluster
 
-RELEASES = "0c053eb", "44018e1", "314d8600", "198365fd", "f1f6b50d"
-RELEASE_0_1, RELEASE_0_2, RELEASE_0_3, RELEASE_0_4, RELEASE_0_5 = RELEASES
+RELEASES = "0c053eb", "44018e1", "314d8600", "198365fd", "f1f6b50d", "80ed08e3"
+RELEASE_0_1, RELEASE_0_2, RELEASE_0_3, RELEASE_0_4, RELEASE_0_5, RELEASE_0_6 = RELEASES
 SINCE_0_3, SINCE_0_4 = RELEASES[2:], RELEASES[3:]
 # Each release with the numbers of cells that it could have.
-FORMATS = [*((commit, 1) for commit in RELEASES), (RELEASE_0_4, 3), (RELEASE_0_5, 3)]
+FORMATS = [*((commit, 1) for commit in RELEASES), *((commit, 3) for commit in SINCE_0_4)]
 GRID = """
 [stores.A]
 [stores.B]
@@ -44,7 +44,8 @@ def released_source(folder, commit):
         pytest.skip(f"this needs the commit {commit}, and so a clone with its history")
     with tarfile.open(fileobj=io.BytesIO(archive.stdout)) as tar:
         tar.extractall(folder, filter="data")
-    with (folder / "src/kestrel/launcher/ports.py").open("a") as own:  # Or it could take another test's ports.
+    [module] = folder.glob("src/kestrel/launcher/**/ports.py")
+    with module.open("a") as own:  # Or it could take another test's ports.
         own.write(inspect.getsource(ports._reserve))
     return folder / "src"
 

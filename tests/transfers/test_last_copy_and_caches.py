@@ -78,12 +78,11 @@ async def test_a_drain_carries_that_copy_away_and_to_a_cache_only_if_told_to(sta
     assert set(rig.on_disk("set-0")) == set(ends_at)
 
 
-WITH_FORMER_DOOR = """ALTER FUNCTION replicas_at RENAME TO later_replicas_at;
+WITH_FORMER_DOOR = """
 CREATE FUNCTION replicas_at(wanted integer, bigint, bigint) RETURNS SETOF replicas LANGUAGE sql
 AS 'SELECT * FROM replicas WHERE store = wanted';
 {};
-DROP FUNCTION replicas_at;
-ALTER FUNCTION later_replicas_at RENAME TO replicas_at"""  # When that migration runs, it still gives all columns.
+DROP FUNCTION replicas_at"""  # It is still there when that migration runs.
 
 
 @pytest.mark.parametrize("kept", [True, False])

@@ -116,6 +116,7 @@ class File(Struct, array_like=True, gc=False):
     written_off: bool = False  # Until it has a copy again and is back in its datasets, or is erased.
     counted: bool = True  # False if it has not changed since 0.5. See `decisions.payers.kept_waiting`.
     packed: bool = False  # Only `files.hold` cares: it may have no row yet that could be changed in part.
+    mixed: bool = False  # As the grid is. Its new paths then have the form that the release before knows.
 
     @property
     def did(self) -> Did:

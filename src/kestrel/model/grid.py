@@ -44,12 +44,14 @@ class Grid:
         broken: Iterable[Break] = (),
         stalled: Iterable[tuple[int, int, int]] = (),
         filling: Mapping[str, bool] = {},
+        mixed: bool = False,
         by_digest: Mapping[int, Store] = {},
         earlier: "Grid | None" = None,
     ) -> None:
         self.by_digest = by_digest  # Its stores, so that the next version need read only those that have changed.
         self.filling = frozenset(filling)  # The backfills and indexes that this cell has yet to finish.
         self.protected = any(filling.values())  # Deletion waits for one of them.
+        self.mixed = mixed  # The upgrade is not final, so nothing may be stored that the release before cannot read.
         self.cell = cell  # The one that this was read from.
         self.cells = {each.id: each for each in cells}  # Empty while there is only one.
         self.revision = revision  # Of what all cells share. `version` also changes with what is a cell's own.

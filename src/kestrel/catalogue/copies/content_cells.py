@@ -32,7 +32,7 @@ def _era(grid: Grid) -> str:
 
 async def note(tx: Tx, contents: Iterable[Content]) -> None:
     """In the transaction that makes claims with these contents in its cell."""
-    if not (cell := tx.grid.cell) or not (keys := {_key(content, cell) for content in contents}):
+    if not (cell := tx.grid.cell) or tx.grid.mixed or not (keys := {_key(content, cell) for content in contents}):
         return
     assert tx.crossing
     for keeper, share in shares_of(keys, await tx.crossing.directory.cells(claiming=True)).items():
@@ -75,7 +75,7 @@ async def locate(db: Database, contents: Collection[Content]) -> dict[Content, s
 
 
 class Entering:
-    """Gives rows to the claims that a cell had before they were kept, or before a restore."""
+    """Gives rows to the claims that a cell had before the upgrade was final, or before a restore."""
 
     def __init__(self, db: Database) -> None:
         self._db, self._era = db, ""
@@ -84,7 +84,7 @@ class Entering:
     async def step(self) -> bool:
         """Returns whether more is to be done."""
         db, cell = self._db, self._db.grid.cell
-        if cell and (era := _era(db.grid)) != self._era:
+        if cell and not db.grid.mixed and (era := _era(db.grid)) != self._era:
             done = cell in await db.cell(0).read(lambda tx: tx.column(SQL.entered, era))
             self._era, self._after = era, None if done else BEFORE_ALL
         if not (after := self._after):

@@ -114,7 +114,7 @@ class Packer:
         self._db, self._one_pass, self._passed_at = db, one_pass, -math.inf
 
     async def pack_if_due(self) -> None:
-        if (rest := self._db.grid[PACK_AFTER]) is None:
+        if (rest := self._db.grid[PACK_AFTER]) is None or self._db.grid.mixed:
             return
         if time.monotonic() - self._passed_at >= rest.total_seconds() / PASSES:
             await self._one_pass(self._db, rest)

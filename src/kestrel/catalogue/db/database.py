@@ -17,7 +17,7 @@ from weakref import WeakSet
 
 import asyncpg
 
-from kestrel.catalogue.db import allowances, changed_stores, last_commits, own_server, timekeeping, verdicts
+from kestrel.catalogue.db import allowances, changed_stores, last_commits, migrate, own_server, timekeeping, verdicts
 from kestrel.catalogue.db.across import Crossing
 from kestrel.catalogue.db.connections import BORROWER, SESSION, Pool, Silenced, for_everyone
 from kestrel.catalogue.db.directory import Directory
@@ -633,6 +633,7 @@ async def _read_grid(connection: asyncpg.Connection, version: int, last: Grid, i
     drains = await connection.fetch("SELECT store, started_at, dead FROM drains")
     settings = await connection.fetch("SELECT key, value FROM settings")
     fills = await connection.fetch("SELECT name, protects FROM fills")
+    mixed = not await connection.fetch("SELECT FROM migrations WHERE name = $1", migrate.MIGRATIONS[-1].stem)
     keys = await connection.fetch(
         "SELECT id, private_pem, extract(epoch FROM signs_from)::float8 FROM signing_keys ORDER BY signs_from"
     )
@@ -654,6 +655,7 @@ async def _read_grid(connection: asyncpg.Connection, version: int, last: Grid, i
         broken=[Break(*row) for row in broken],
         stalled=map(tuple, stalled),
         filling=dict(map(tuple, fills)),
+        mixed=mixed,
         by_digest=stores,
         earlier=last,
     )

@@ -109,7 +109,7 @@ async def reserve(tx: Tx, did: Did, store: Store, author: Author) -> str:
     check_file_name(did.name)
     dids.check_scope(await dids.scope_owners(tx, [did.scope]), did.scope, author)
     await require_room(tx, author.account, store)
-    incarnation = client_incarnation(did.name)
+    incarnation = client_incarnation(did.name, tx.grid.mixed)
     await claims.require(tx, [did])
     return new_path(*did, await tx.value(SQL.reserve, *did, store.id, incarnation, KEPT), incarnation)
 

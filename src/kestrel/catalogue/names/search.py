@@ -218,6 +218,7 @@ class _Statement:
             one.key not in sizes.COLUMNS
             or self._has_files
             or self._search.recursive
+            or self._grid.mixed
             or sizes.FILL in self._grid.filling
         ):
             return test

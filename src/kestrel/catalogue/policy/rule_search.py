@@ -107,7 +107,7 @@ async def _narrowest(tx: Tx, wanted: Wanted, stirring: Collection[int], first: i
         known = await tx.column(SQL.scopes) if set(wanted.scope) & set("*?[") else [wanted.scope]
         scopes = [scope for scope in known if fnmatchcase(scope, wanted.scope)]
         ways.append(_Way(SQL.in_scopes if len(scopes) <= MOST_MERGED else SQL.in_many_scopes, (scopes,)))
-    if wanted.kind is not None and SCOPES not in tx.grid.filling:
+    if wanted.kind is not None and not tx.grid.mixed and SCOPES not in tx.grid.filling:
         ways.append(_Way(SQL.of_kind, (wanted.kind,), "rule_scopes_kind"))
     if wanted.expression is not None:
         ways.append(_Way(SQL.with_expression, (wanted.expression,), "rules_expression"))

@@ -5,31 +5,27 @@ CREATE FUNCTION number_in(value jsonb) RETURNS numeric LANGUAGE sql IMMUTABLE
 RETURN CASE WHEN jsonb_typeof(value) = 'number' THEN value::numeric
     WHEN (value #>> '{}') ~ '^[-+]?([0-9]+\.?[0-9]*|\.[0-9]+)([eE][-+]?[0-9]{1,3})?$' THEN (value #>> '{}')::numeric END;
 
--- How a value is indexed, or the start of one sought. An entry that no other block shares takes 70 bytes, and numbers mostly
--- differ. So they are cut into pieces of four characters, each behind its place. The last is marked, and if it is short,
--- the last four characters make another.
-CREATE FUNCTION pieces_of(value text, whole boolean) RETURNS text[] LANGUAGE sql IMMUTABLE
-RETURN CASE WHEN ascii(value) NOT BETWEEN 48 AND 57 THEN ARRAY[left(value, 400)] ELSE (ARRAY[
-    '0' || substr(value, 1, 4) || CASE WHEN whole AND length(value) <= 4 THEN '$' ELSE '' END,
-    '1' || substr(value, 5, 4) || CASE WHEN whole AND length(value) <= 8 THEN '$' ELSE '' END,
-    '2' || substr(value, 9, 4) || CASE WHEN whole AND length(value) <= 12 THEN '$' ELSE '' END,
-    '3' || substr(value, 13, 388)])[:(length(value) + 3) / 4]
-    || CASE WHEN whole AND length(value) IN (5, 6, 7, 9, 10, 11) THEN ARRAY['4' || right(value, 4)] END END;
+CREATE FUNCTION term(key text, value text) RETURNS text LANGUAGE sql IMMUTABLE RETURN left(md5(key), 4) || left(value, 400);
 
 -- What finds a block by one of its values: as text, and as a number in its shortest spelling.
 CREATE FUNCTION terms(key text, vals jsonb) RETURNS tsvector LANGUAGE sql IMMUTABLE COST 20000
 RETURN array_to_tsvector(ARRAY(
-    SELECT (SELECT left(md5(key), 4)) || unnest(pieces_of(spelling, true)) FROM (
-        SELECT DISTINCT unnest(ARRAY[value #>> '{}', trim_scale(number_in(value))::text]) FROM jsonb_array_elements(vals) value) each (spelling)
+    SELECT (SELECT term(key, '')) || left(spelling, 400)
+    FROM (SELECT unnest(ARRAY[value #>> '{}', trim_scale(number_in(value))::text]) FROM jsonb_array_elements(vals) value) each (spelling)
     WHERE spelling IS NOT NULL));
 
 CREATE FUNCTION asking_for(key text, value text, as_start boolean) RETURNS tsquery LANGUAGE sql IMMUTABLE
-RETURN (array_to_string(ARRAY(
-    SELECT '''' || left(md5(key), 4) || replace(replace(piece, '\', '\\'), '''', '''''') || ''''
-    FROM unnest(pieces_of(value, NOT as_start)) piece), '&') || CASE WHEN as_start THEN ':*' ELSE '' END)::tsquery;
+RETURN ('''' || replace(replace(term(key, value), '\', '\\'), '''', '''''') || CASE WHEN as_start THEN ''':*' ELSE '''' END)::tsquery;
 
 -- PostgreSQL compresses no row of under 2 kB. As a further column, this takes a row over that, and shrinks to 30 bytes.
 CREATE FUNCTION ballast() RETURNS bytea LANGUAGE sql IMMUTABLE RETURN decode(repeat('00', 1900), 'hex');
+
+-- A generated column would do, but cannot be added to a table without writing all of it.
+CREATE FUNCTION add_ballast() RETURNS trigger LANGUAGE plpgsql AS $$
+BEGIN
+    NEW.ballast := ballast();
+    RETURN NEW;
+END $$;
 
 CREATE TABLE metadata_blocks (
     block           bigint NOT NULL,
@@ -41,9 +37,10 @@ CREATE TABLE metadata_blocks (
     least_text      text STORAGE MAIN,  -- Never NULL. But only a statement that says so should take their indexes for the primary key.
     greatest_text   text STORAGE MAIN,
     vals            jsonb STORAGE MAIN COMPRESSION lz4 NOT NULL,
-    ballast         bytea STORAGE MAIN COMPRESSION lz4 GENERATED ALWAYS AS (CASE WHEN vals -> 15 IS NOT NULL THEN ballast() END) STORED,
+    ballast         bytea STORAGE MAIN COMPRESSION lz4,
     PRIMARY KEY (block, key)
 ) WITH (toast_tuple_target = 128);
+CREATE TRIGGER ballast BEFORE INSERT OR UPDATE ON metadata_blocks FOR EACH ROW WHEN (NEW.vals -> 15 IS NOT NULL) EXECUTE FUNCTION add_ballast();
 CREATE INDEX metadata_blocks_terms ON metadata_blocks USING gin (terms(key, vals)) WITH (gin_pending_list_limit = 1024);
 CREATE INDEX metadata_blocks_least_number ON metadata_blocks (key, least_number) WHERE least_number IS NOT NULL;
 CREATE INDEX metadata_blocks_greatest_number ON metadata_blocks (key, greatest_number) WHERE greatest_number IS NOT NULL;

@@ -19,8 +19,9 @@ CREATE TABLE packs (
     md5s      uuid[] STORAGE PLAIN NOT NULL,  -- Unlike a bytea, it has no header.
     heirships bigint[] STORAGE MAIN COMPRESSION lz4,  -- `dids.inherited`. These two are NULL if no file has any.
     erased    boolean[] STORAGE MAIN COMPRESSION lz4,
-    ballast   bytea STORAGE MAIN COMPRESSION lz4 GENERATED ALWAYS AS (CASE WHEN cardinality(ids) BETWEEN 3 AND 24 THEN ballast() END) STORED
+    ballast   bytea STORAGE MAIN COMPRESSION lz4
 ) WITH (toast_tuple_target = 128, autovacuum_vacuum_scale_factor = 0.02);
+CREATE TRIGGER ballast BEFORE INSERT OR UPDATE ON packs FOR EACH ROW WHEN (cardinality(NEW.ids) BETWEEN 3 AND 24) EXECUTE FUNCTION add_ballast();
 CREATE INDEX packs_name ON packs (scope, last_name);
 
 -- Each GUID has two keys, which it shares with many. So it costs the index only a few bytes, and one pack in 65,000 has
@@ -38,19 +39,21 @@ CREATE TABLE pack_states (
     replicas bytea[] STORAGE MAIN COMPRESSION lz4 NOT NULL,
     locks    bytea[] STORAGE MAIN COMPRESSION lz4 NOT NULL,
     datasets bytea[] STORAGE MAIN COMPRESSION lz4 NOT NULL,
-    ballast  bytea STORAGE MAIN COMPRESSION lz4 GENERATED ALWAYS AS (CASE WHEN cardinality(noted) > 2 THEN ballast() END) STORED
+    ballast  bytea STORAGE MAIN COMPRESSION lz4
 ) WITH (toast_tuple_target = 128, autovacuum_vacuum_scale_factor = 0.02);
+CREATE TRIGGER ballast BEFORE INSERT OR UPDATE ON pack_states FOR EACH ROW WHEN (cardinality(NEW.noted) > 2) EXECUTE FUNCTION add_ballast();
 
 -- Element n + 1 is the pack of the file `block * 128 + n`, or 0.
 CREATE TABLE pack_places (
     block   bigint PRIMARY KEY,
     packs   integer[] STORAGE MAIN COMPRESSION lz4 NOT NULL,
-    ballast bytea STORAGE MAIN COMPRESSION lz4 GENERATED ALWAYS AS (CASE WHEN packs <> '{}' THEN ballast() END) STORED
+    ballast bytea STORAGE MAIN COMPRESSION lz4
 ) WITH (toast_tuple_target = 128, autovacuum_vacuum_scale_factor = 0.02);
+CREATE TRIGGER ballast BEFORE INSERT OR UPDATE ON pack_places FOR EACH ROW WHEN (NEW.packs <> '{}') EXECUTE FUNCTION add_ballast();
 
 -- `members`: a dataset's files that have no row in `contents`. `owned`: an account's registered files that have none in `dids`.
--- With the subject 0, `erased`: those that have none, and `shared`: files that were in several datasets when they were packed.
-CREATE TYPE file_list AS ENUM ('members', 'owned', 'shared', 'erased');
+-- With the subject 0, `owned`: the erased that have none, and `shared`: files that were in several datasets when they were packed.
+CREATE TYPE file_list AS ENUM ('members', 'owned', 'shared');
 
 -- The lists, cut into runs that do not overlap.
 CREATE TABLE file_runs (
@@ -59,9 +62,10 @@ CREATE TABLE file_runs (
     list    file_list NOT NULL,
     files   bigint[] STORAGE MAIN COMPRESSION lz4 NOT NULL,  -- In order.
     joined  timestamptz[] STORAGE MAIN COMPRESSION lz4 NOT NULL,  -- `contents.joined_at`.
-    ballast bytea STORAGE MAIN COMPRESSION lz4 GENERATED ALWAYS AS (CASE WHEN cardinality(files) BETWEEN 8 AND 250 THEN ballast() END) STORED,
+    ballast bytea STORAGE MAIN COMPRESSION lz4,
     PRIMARY KEY (list, subject, up_to)
 ) WITH (toast_tuple_target = 128, autovacuum_vacuum_scale_factor = 0.02);
+CREATE TRIGGER ballast BEFORE INSERT OR UPDATE ON file_runs FOR EACH ROW WHEN (cardinality(NEW.files) BETWEEN 8 AND 250) EXECUTE FUNCTION add_ballast();
 -- For `kestrel check`. Only a statement that spells this expression can use it.
 CREATE INDEX file_runs_ends ON file_runs ((up_to + 0));
 
@@ -76,6 +80,10 @@ ALTER TABLE file_runs ALTER files SET STATISTICS 0, ALTER joined SET STATISTICS 
 
 -- What follows reads the packed form alone, and heeds no loose row unless it says so.
 -- `OFFSET 0` fixes the order of a join. `|| '{}'` decompresses an array once, and not for each slot that is read.
+
+-- The subject of the list `owned` that has such a file, once it is packed.
+CREATE FUNCTION listed_under(state did_state, owner integer) RETURNS bigint LANGUAGE sql IMMUTABLE
+RETURN CASE state WHEN 'registered' THEN owner WHEN 'erased' THEN 0 END;
 
 CREATE FUNCTION packed_did_state(erased boolean) RETURNS did_state LANGUAGE sql IMMUTABLE
 RETURN CASE WHEN erased THEN 'erased'::did_state ELSE 'registered' END;

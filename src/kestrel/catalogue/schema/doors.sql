@@ -77,12 +77,12 @@ $$;
 
 CREATE FUNCTION erased_between(first_id bigint, last_id bigint) RETURNS TABLE (id bigint) LANGUAGE sql STABLE AS $$
     SELECT id FROM dids WHERE id BETWEEN first_id AND last_id AND state::text = 'erased'
-    UNION ALL SELECT * FROM listed_files('erased', 0, first_id, last_id)
+    UNION ALL SELECT * FROM listed_files('owned', 0, first_id, last_id)
 $$;
 
 -- For what must read every name anyway.
 CREATE VIEW all_erased AS
-SELECT id FROM dids WHERE state::text = 'erased' UNION ALL SELECT unnest(files) FROM file_runs WHERE list = 'erased';
+SELECT id FROM dids WHERE state::text = 'erased' UNION ALL SELECT unnest(files) FROM file_runs WHERE list = 'owned' AND subject = 0;
 
 -- A DID that is or was registered, after which none in the range is.
 CREATE FUNCTION last_registered(first_id bigint, last_id bigint) RETURNS TABLE (id bigint) LANGUAGE sql STABLE AS $$
@@ -265,7 +265,7 @@ $$;
 
 -- With their files' names. Most files that have no replica at the store are passed over without being unpacked.
 -- Only a full join can be hashed under pinned plans.
-CREATE FUNCTION replicas_at(wanted integer, first_file bigint, last_file bigint) RETURNS TABLE (file bigint, incarnation bigint,
+CREATE FUNCTION listed_at(wanted integer, first_file bigint, last_file bigint) RETURNS TABLE (file bigint, incarnation bigint,
     state replica_state, verified_at timestamptz, path text, scope text, name text, bytes bigint, adler32 bigint)
 LANGUAGE sql STABLE AS $$
     SELECT r.file, incarnation, r.state, verified_at, path, scope, name, bytes, adler32
@@ -405,13 +405,11 @@ CREATE FUNCTION faults_of_packs(first_file bigint, last_file bigint) RETURNS TAB
         unnest(ARRAY[
             CASE WHEN p.id IS DISTINCT FROM (SELECT id FROM pack_for(d.scope, d.name)) THEN 'name' END,
             CASE WHEN EXISTS (SELECT FROM dids WHERE id = p.id OFFSET 0)
-                = EXISTS (SELECT FROM run_for(CASE d.state WHEN 'erased' THEN 'erased' ELSE 'owned'::file_list END,
-                    CASE d.state WHEN 'erased' THEN 0 ELSE d.owner END, p.id) WHERE p.id = ANY(files)) THEN 'owner' END]) way
+                = EXISTS (SELECT FROM run_for('owned', listed_under(d.state, d.owner), p.id) WHERE p.id = ANY(files)) THEN 'owner' END]) way
     WHERE way IS NOT NULL
     UNION ALL SELECT unnest(ARRAY(
         SELECT unnest(files) EXCEPT SELECT file FROM datasets_of_all(files) WHERE list = 'members' AND dataset = subject
-        EXCEPT SELECT id FROM dids_of(files)
-        WHERE list = 'owned' AND owner = subject AND state = 'registered' OR list = 'erased' AND state = 'erased')), list::text
+        EXCEPT SELECT id FROM dids_of(files) WHERE list = 'owned' AND listed_under(state, owner) = subject)), list::text
     FROM file_runs WHERE up_to + 0 BETWEEN first_file AND last_file AND list <> 'shared'
 $$;
 

@@ -54,13 +54,9 @@ BEGIN
     stated AS (
         INSERT INTO file_states SELECT f.* FROM packs_of(wanted), states_in(pack, files) f
         WHERE NOT EXISTS (SELECT FROM file_states WHERE file = f.file OFFSET 0))
-    SELECT array_agg(owner::bigint) AS owners, array_agg(id) AS ids, array_agg(id) FILTER (WHERE state = 'erased') AS erased
-    INTO thawed FROM named;
+    SELECT array_agg(listed_under(state, owner)) AS owners, array_agg(id) AS ids INTO thawed FROM named;
     IF thawed.ids IS NOT NULL THEN
         PERFORM FROM leave_runs('owned', thawed.owners, thawed.ids);
-    END IF;
-    IF thawed.erased IS NOT NULL THEN
-        PERFORM FROM leave_runs('erased', array_fill(0::bigint, ARRAY[cardinality(thawed.erased)]), thawed.erased);
     END IF;
 END $$;
 
@@ -217,8 +213,7 @@ BEGIN
     PERFORM set_config('kestrel.packing', '', true);
 
     PERFORM join_runs('members', joins.datasets, joins.files, joins.times);
-    PERFORM join_runs('owned', array_agg(owner::bigint), array_agg(id), NULL) FROM unnest(named) WHERE state = 'registered';
-    PERFORM join_runs('erased', array_agg(0::bigint), array_agg(id), NULL) FROM unnest(named) WHERE state = 'erased';
+    PERFORM join_runs('owned', array_agg(listed_under(state, owner)), array_agg(id), NULL) FROM unnest(named);
     PERFORM join_runs('shared', array_agg(0::bigint), array_agg(file), NULL) FROM unnest(stated) WHERE length(datasets) > 8;
 
     -- A new name goes to the pack that would have it, or else to its scope's last.

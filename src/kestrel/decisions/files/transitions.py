@@ -20,12 +20,17 @@ LONG_READING = timedelta(seconds=90)  # Dated by its beginning, a longer one wou
 SLOW_START = timedelta(minutes=1)  # For which a reading is taken to have waited for its first byte, at most.
 
 
-def client_incarnation(name: str) -> int:
-    return incarnation_for(name, secrets.randbits(63)) | SIGNED
+def _drawn(name: str, mixed: bool) -> int:
+    random = secrets.randbits(63)
+    return random if mixed else incarnation_for(name, random)
+
+
+def client_incarnation(name: str, mixed: bool) -> int:
+    return _drawn(name, mixed) | SIGNED
 
 
 def new_incarnation(file: File) -> int:
-    return sealed(incarnation_for(file.name, secrets.randbits(63)), file.bytes, file.adler32)
+    return sealed(_drawn(file.name, file.mixed), file.bytes, file.adler32)
 
 
 def time_to_write(file: File) -> timedelta:

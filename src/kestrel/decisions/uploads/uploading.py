@@ -33,7 +33,7 @@ def begin(
     server: str = "",
 ) -> Replica:
     """Records both paths. The client may write its own `until` then, unless its bytes are at a `source` already."""
-    client = transitions.client_incarnation(file.name)
+    client = transitions.client_incarnation(file.name, file.mixed)
     replica = transitions.begin(
         file, store.id, ReplicaState.UPLOADING, keep_until=until, incarnation=client, folder=folder
     )

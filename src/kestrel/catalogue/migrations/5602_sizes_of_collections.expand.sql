@@ -20,5 +20,3 @@ END $$;
 CREATE TRIGGER sized AFTER INSERT ON collections REFERENCING NEW TABLE AS made EXECUTE FUNCTION note_resized();
 CREATE TRIGGER resized AFTER INSERT OR UPDATE ON counters FOR EACH ROW WHEN (NEW.kind = 'content') EXECUTE FUNCTION note_resized();
 CREATE TRIGGER emptied AFTER DELETE ON counters FOR EACH ROW WHEN (OLD.kind = 'content') EXECUTE FUNCTION note_resized();
-
-SELECT fill_later('the sizes of collections', 'collections');

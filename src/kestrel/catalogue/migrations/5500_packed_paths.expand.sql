@@ -305,35 +305,8 @@ CREATE OR REPLACE FUNCTION files_at_like_paths(wanted text) RETURNS bigint[] LAN
                 BETWEEN left(reverse(wanted) || '/', 64) AND left(reverse(wanted) || '0', 64))
 $$;
 
-CREATE OR REPLACE FUNCTION look_at(wanted bigint[]) RETURNS file_columns LANGUAGE plpgsql STABLE AS $$
-DECLARE
-    seen file_columns;
-BEGIN
-    SELECT ids, scopes, names, sizes, adler32s, owners, states, replicas, locks, datasets, keepers,
-        CASE WHEN noted IS NOT NULL THEN ARRAY(SELECT n FROM replica_notes n WHERE n.file = ANY(noted)) END,
-        CASE WHEN noted IS NOT NULL THEN ARRAY(SELECT file FROM write_offs WHERE file = ANY(noted)) END, uncounted
-    INTO seen
-    FROM (SELECT array_agg(file) AS ids, array_agg(replicas) AS replicas, array_agg(locks) AS locks,
-              array_agg(datasets) AS datasets, array_agg(file) FILTER (WHERE noted) AS noted,
-              array_agg(file) FILTER (WHERE NOT counted) AS uncounted
-          FROM (SELECT * FROM file_states WHERE file = ANY(wanted) ORDER BY file) sorted) s,
-        LATERAL (SELECT array_agg(scope) AS scopes, array_agg(name) AS names, array_agg(bytes) AS sizes,
-                     array_agg(adler32) AS adler32s, array_agg(owner) AS owners, array_agg(state) AS states,
-                     array_agg(keeper) AS keepers
-                 FROM (SELECT * FROM dids WHERE id = ANY(s.ids) ORDER BY id) sorted) d;
-    IF cardinality(seen.ids) > coalesce(cardinality(seen.names), 0) THEN
-        SELECT array_agg(scope), array_agg(name), array_agg(bytes), array_agg(adler32), array_agg(owner), array_agg(state),
-            array_agg(keeper)
-        INTO seen.scopes, seen.names, seen.sizes, seen.adler32s, seen.owners, seen.states, seen.keepers
-        FROM (SELECT * FROM dids_of(seen.ids) ORDER BY id) sorted;
-    END IF;
-    IF cardinality(wanted) > coalesce(cardinality(seen.ids), 0) THEN
-        seen := with_packed_files(seen, CASE WHEN seen.ids IS NULL THEN wanted ELSE ARRAY(SELECT unnest(wanted) EXCEPT SELECT unnest(seen.ids)) END);
-    END IF;
-    RETURN CASE WHEN seen.notes IS NULL THEN seen ELSE with_packed_paths(seen) END;
-END $$;
-
-CREATE OR REPLACE FUNCTION replicas_in(of_file bigint, noted boolean, replicas bytea, scope text = NULL, name text = NULL)
+ALTER FUNCTION replicas_in RENAME TO former_replicas_in;
+CREATE FUNCTION replicas_in(of_file bigint, noted boolean, replicas bytea, scope text = NULL, name text = NULL)
 RETURNS TABLE (file bigint, incarnation bigint, store integer, state replica_state, verified_at timestamptz,
     read_at timestamptz, keep_until timestamptz, cached_at timestamptz, path text, packed bytea) LANGUAGE sql STABLE AS $$
     SELECT of_file, r.*,
@@ -342,6 +315,18 @@ RETURNS TABLE (file bigint, incarnation bigint, store integer, state replica_sta
             (SELECT path FROM packed_paths(of_file, scope, name) p WHERE p.incarnation = r.incarnation)) END,
         replicas
     FROM unpacked_replicas(replicas) r
+$$;
+CREATE OR REPLACE VIEW replicas AS SELECT r.* FROM all_states f, replicas_in(f.file, f.noted, f.replicas) r;
+DROP FUNCTION former_replicas_in;
+
+CREATE FUNCTION listed_at(wanted integer, first_file bigint, last_file bigint) RETURNS TABLE (file bigint, incarnation bigint,
+    state replica_state, verified_at timestamptz, path text, scope text, name text, bytes bigint, adler32 bigint)
+LANGUAGE sql STABLE AS $$
+    SELECT r.file, incarnation, r.state, verified_at, path, scope, name, bytes, adler32
+    FROM (SELECT ARRAY(SELECT * FROM files_at(wanted, first_file, last_file)) AS files OFFSET 0) there,
+        LATERAL (SELECT * FROM states_of(files) FULL JOIN dids_of(files) ON file = id OFFSET 0) f,
+        replicas_in(f.file, noted, replicas, scope, name) r
+    WHERE store = wanted
 $$;
 
 DROP FUNCTION listing_of;

@@ -11,6 +11,4 @@ BEGIN
     RETURN NULL;
 END $$;
 
-DELETE FROM fills WHERE name = 'the scopes of rules';
-SELECT fill_later('the scopes of rules', 'rules');
 SELECT index_later('rule_scopes_kind', 'rule_scopes', '(kind, rule)');
