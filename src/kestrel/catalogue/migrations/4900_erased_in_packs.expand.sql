@@ -227,3 +227,9 @@ BEGIN
         SET (noted, replicas, locks, datasets) = (excluded.noted, excluded.replicas, excluded.locks, excluded.datasets))
     SELECT id, pack FROM pieces, unnest(ids) id WHERE pack IS DISTINCT FROM target OR id <> ALL(had);
 END $$;
+
+CREATE OR REPLACE FUNCTION count_of_files(most bigint) RETURNS bigint LANGUAGE sql STABLE AS $$
+    SELECT count(*) FROM (
+        (SELECT id FROM dids WHERE kind = 'file' AND state = 'registered' ORDER BY owner, id LIMIT most)
+        UNION ALL SELECT unnest(files) FROM file_runs WHERE list = 'owned' AND subject > 0 LIMIT most) some_
+$$;

@@ -147,7 +147,7 @@ $$;
 CREATE FUNCTION count_of_files(most bigint) RETURNS bigint LANGUAGE sql STABLE AS $$
     SELECT count(*) FROM (
         (SELECT id FROM dids WHERE kind = 'file' AND state = 'registered' ORDER BY owner, id LIMIT most)
-        UNION ALL SELECT unnest(files) FROM file_runs WHERE list = 'owned' LIMIT most) some_
+        UNION ALL SELECT unnest(files) FROM file_runs WHERE list = 'owned' AND subject > 0 LIMIT most) some_
 $$;
 
 -- About how many files are packed, by the statistics.
