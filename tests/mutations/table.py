@@ -1505,6 +1505,24 @@ MUTATIONS = {
         "if False:",
         "launcher/test_restoring_blind.py::test_what_no_catalogue_can_confirm_does_not_come_back",
     ),
+    "restore-takes-the-lax-setting": Mutation(
+        "catalogue/grid/careful.py",
+        "changes[key] = text",
+        "pass",
+        "catalogue/test_careful_sides.py::test_each_setting_stays_careful_and_none_becomes_laxer",
+    ),
+    "restore-takes-the-lax-store": Mutation(
+        "catalogue/grid/careful.py",
+        "return ours and theirs",
+        "return ours",
+        "catalogue/test_careful_sides.py::test_each_term_of_a_store_stays_careful",
+    ),
+    "blind-restore-trusts-stores": Mutation(
+        "catalogue/grid/careful.py",
+        "[_distrusted(store) for store in held.values()]",
+        "[]",
+        "catalogue/test_careful_sides.py::test_with_no_catalogue_to_ask_all_that_grants_trust_is_switched_off_and_named",
+    ),
     "old-etcd-disk-votes": Mutation(
         "launcher/ha/odometer.py",
         "return read(self.beside_log) < read(self.on_disk)",

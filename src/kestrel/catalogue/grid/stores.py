@@ -145,7 +145,7 @@ async def save(tx: Tx, changes: Mapping[str, Mapping[str, Any]]) -> dict[str, St
     stores = old | {
         name: _checked(replace(old.get(name) or Store(0, name, ""), **fields)) for name, fields in changes.items()
     }
-    stores |= {name: _untried(stores[name]) for name in changes if _is_another(old.get(name), stores[name])}
+    stores |= {name: untried(stores[name]) for name in changes if _is_another(old.get(name), stores[name])}
     moved = [name for name in changes if name in old and old[name].url not in ("", stores[name].url)]
     stores |= {name: replace(stores[name], exclusive=changes[name].get("exclusive")) for name in moved}
     _refuse_overlaps(stores.values())
@@ -236,7 +236,7 @@ def _is_another(old: Store | None, new: Store) -> bool:
     return not old or old.dialect != new.dialect
 
 
-def _untried(store: Store) -> Store:
+def untried(store: Store) -> Store:
     store = replace(store, reader_tests={})
     return replace(store, **Abilities(moves_safely=is_known_to_move(store))._asdict())
 

@@ -3,6 +3,7 @@
 Nothing is granted from the replaced catalogue, since an intruder may be the reason for the restore.
 """
 
+import json
 import secrets
 from collections.abc import Container, Iterable
 from datetime import datetime
@@ -10,28 +11,13 @@ from typing import Any, NamedTuple
 
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
-from kestrel.catalogue.grid import last_changes, settings
+from kestrel.catalogue.grid import careful, last_changes
 from kestrel.catalogue.grid.last_changes import Changes, Thing
 from kestrel.catalogue.people import passwords, registrars
 from kestrel.model.accounts import ROOT
-from kestrel.model.settings import (
-    API_PROXIES,
-    OIDC_AUDIENCE,
-    OIDC_GROUPS,
-    OIDC_GROUPS_CLAIM,
-    OIDC_ISSUER,
-    OIDC_SCOPE,
-    Setting,
-)
 
 SQL = statements_beside(__file__)
 
-# The settings that say whose word on a caller is believed. The first of each group switches it off.
-TRUST: tuple[tuple[Setting[Any], ...], ...] = (
-    (OIDC_ISSUER, OIDC_AUDIENCE, OIDC_SCOPE),
-    (OIDC_GROUPS, OIDC_GROUPS_CLAIM),
-    (API_PROXIES,),
-)
 # For each kind of `last_changes`: how many columns of its statement are the key.
 _KEYED = {
     **dict.fromkeys(("store_keys", "accounts", "admins", "passwords", "scopes", "webhooks", "settings"), 1),
@@ -39,6 +25,7 @@ _KEYED = {
     "members": 2,
     "registrars": 3,
 }
+_NOTED_SETTINGS = "oidc.", "api."  # `last_changes` has no word on the others, so they always count.
 SECRETS = {"keys", "store_keys", "webhooks"}
 RIGHTS = _KEYED.keys() - {"keys", "store_keys"}
 _HANDED_ON = "leavers", "shut_out_people", "reserved_names", "revocations", "departures", "revoked_people"
@@ -58,7 +45,8 @@ class Access(NamedTuple):
         rows = dict(self.rows)
         for kind in kinds:
             width = _KEYED[kind]
-            unchanged = [row for row in backup.rows[kind] if (kind, *row[:width]) not in changed]
+            noted = (row for row in backup.rows[kind] if kind != "settings" or row[0].startswith(_NOTED_SETTINGS))
+            unchanged = [row for row in noted if (kind, *row[:width]) not in changed]
             keys = {row[:width] for row in unchanged}
             rows[kind] = unchanged + [row for row in rows[kind] if row[:width] not in keys]
         return self._replace(rows=rows)
@@ -66,7 +54,7 @@ class Access(NamedTuple):
 
 async def read(tx: Tx) -> Access:
     rows = {}
-    for kind in (*_KEYED, *_HANDED_ON):
+    for kind in (*_KEYED, *_HANDED_ON, "stores"):
         has_it = kind not in _NEEDS or await tx.value(SQL.has_table, _NEEDS[kind])
         rows[kind] = list(map(tuple, await tx.rows(getattr(SQL, kind)))) if has_it else []
     return Access(await tx.value(SQL.founded_at, ROOT), rows, await last_changes.read(tx))
@@ -91,7 +79,7 @@ async def repeat(tx: Tx, newer: Access) -> list[str]:
         ),
         *await _narrow_grants(tx, rows["registrars"]),
         *(f"Webhook {id_} is removed, since it was removed or given another URL after the backup." for id_ in removed),
-        *await _distrust(tx, dict(rows["settings"])),
+        *await careful.keep(tx, dict(rows["settings"]), {name: json.loads(row) for name, row in rows["stores"]}),
     ]
 
 
@@ -141,15 +129,3 @@ async def _narrow_grants(tx: Tx, grants: Rows) -> list[str]:
 
 def _columns(rows: Rows, count: int) -> list[list[object]]:
     return [[row[column] for row in rows] for column in range(count)]
-
-
-async def _distrust(tx: Tx, newer: dict[str, str]) -> list[str]:
-    older = {row["key"]: row["value"] for row in await tx.rows(SQL.settings)}
-    off = [
-        group[0].key
-        for group in TRUST
-        if older.get(group[0].key)
-        and any(older.get(one.key, one.default) != newer.get(one.key, one.default) for one in group)
-    ]
-    await settings.change(tx, dict.fromkeys(off, ""), revoking=False)
-    return [f"{key} is switched off, since what it trusts was changed after the backup." for key in off]

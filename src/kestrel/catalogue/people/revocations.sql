@@ -50,6 +50,9 @@ SELECT l.name, a.name FROM leavers l JOIN accounts a ON a.id = l.account;
 -- name: settings
 SELECT key, value FROM settings;
 
+-- name: stores
+SELECT name, (to_jsonb(s) - 'keys' || jsonb_build_object('settling', extract(epoch FROM settling)))::text FROM stores s;
+
 -- name: drop_keys
 DELETE FROM signing_keys;
 

@@ -92,7 +92,8 @@ async def list_overdrawn(first: Database, note: Callable[[Lost], None]) -> list[
 
 
 async def _protect(db: Database, restore: Restore, old: Replaced) -> list[str]:
-    return await differences.protect(db, old)
+    count = await differences.keep_monotonic(db, old)
+    return [f"Collections that stay monotonic: {count:,}."] * bool(count)
 
 
 async def _list_losses(db: Database, note: Callable[[Lost], None], restore: Restore, old: Replaced) -> None:

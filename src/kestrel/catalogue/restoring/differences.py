@@ -8,11 +8,9 @@ from typing import Any
 
 import asyncpg
 
-from kestrel.catalogue.cells import grid_changes
 from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
-from kestrel.catalogue.grid import settings, stores
 from kestrel.catalogue.names import dids, homes
 from kestrel.catalogue.policy import limits
 from kestrel.catalogue.restoring import digests, fates, newer
@@ -20,18 +18,7 @@ from kestrel.catalogue.restoring.digests import Digests, Ranges
 from kestrel.catalogue.restoring.newer import Lost
 from kestrel.catalogue.restoring.replaced import Replaced
 from kestrel.model.names import Did
-from kestrel.model.settings import (
-    AUDIT_GRACE,
-    DELETION_PAUSED,
-    ERASURE_WINDOW,
-    FORMER_API,
-    HISTORY_KEEP,
-    RESTORED_AT,
-    SAFEGUARDS,
-    SETTINGS,
-    UPLOAD_KEEP,
-    USAGE_KEEP,
-)
+from kestrel.model.settings import DELETION_PAUSED, FORMER_API, RESTORED_AT, SAFEGUARDS, SETTINGS
 
 SQL = statements_beside(__file__)
 
@@ -39,22 +26,6 @@ PAGE = 2000
 DESCRIBED = 256  # Ids whose metadata is compared at once.
 _TABLES = "stores", "drains", "subscriptions", "accounts", "registrars", "webhooks"
 _STATED = json.dumps({table: fates.listed(table) for table in _TABLES})
-_WAITS = ERASURE_WINDOW, UPLOAD_KEEP, AUDIT_GRACE, HISTORY_KEEP, USAGE_KEEP  # Something is deleted after each.
-
-
-async def protect(db: Database, replaced: Replaced) -> list[str]:
-    """Keeps what has been closed to deletion, made monotonic or given longer. Returns what it has changed, in words."""
-    undeletable = [] if db.grid.cell else await replaced.read(lambda tx: tx.column(SQL.undeletable))
-    closed = await grid_changes.make(db, partial(_forbid_deletion, names=undeletable))
-    notes = [f"{name} stays closed to deletion." for name in closed]
-    notes += [
-        f"{name} is newer than the backup, and was closed to deletion. If you add it again, set it to --no-delete."
-        for name in sorted(set(undeletable) - set(await db.read(lambda tx: tx.column(SQL.store_names))))
-    ]
-    if not db.grid.cell:
-        notes += await grid_changes.make(db, partial(_keep_longer, then=await replaced.read(_settings)))
-    count = await keep_monotonic(db, replaced)
-    return notes + [f"Collections that stay monotonic: {count:,}."] * bool(count)
 
 
 async def keep_monotonic(db: Database, replaced: Replaced) -> int:
@@ -64,19 +35,6 @@ async def keep_monotonic(db: Database, replaced: Replaced) -> int:
         count += len(await db.run(partial(Tx.for_all, statement=SQL.make_monotonic, rows=[row[2:] for row in rows])))
         after = rows[-1][:2]
     return count
-
-
-async def _keep_longer(tx: Tx, then: dict[str, str]) -> list[str]:
-    now = await _settings(tx)
-    longer = {one.key: then[one.key] for one in _WAITS if one.parse(then[one.key]) > one.parse(now[one.key])}
-    await settings.change(tx, longer)
-    return [f"{key} stays {value}, which is longer than the backup's {now[key]}." for key, value in longer.items()]
-
-
-async def _forbid_deletion(tx: Tx, names: list[str]) -> list[str]:
-    laxer = [name for name, store in (await stores.hold(tx)).items() if name in names and store.can_delete]
-    await stores.save(tx, {name: {"can_delete": False} for name in laxer})
-    return laxer
 
 
 async def lost(db: Database, replaced: Replaced) -> AsyncIterator[Lost]:

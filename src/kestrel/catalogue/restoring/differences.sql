@@ -84,12 +84,6 @@ SELECT target, owner, replace(uuid::text, '-', ''), true FROM unnest($1::uuid[],
 WHERE NOT EXISTS (SELECT FROM rules r WHERE r.uuid = w.uuid AND NOT r.ended)
     AND EXISTS (SELECT FROM stated_rules s WHERE s.uuid = w.uuid);
 
--- name: undeletable
-SELECT name FROM stores WHERE NOT can_delete;
-
--- name: store_names
-SELECT name FROM stores;
-
 -- name: monotonic
 SELECT d.id, 0, d.scope, d.name FROM collections c, live_did(c.id) d
 WHERE (c.id, 0) > ($1, $2) AND c.monotonic ORDER BY c.id LIMIT $3;

@@ -3,8 +3,8 @@
 import secrets
 
 from kestrel.catalogue.db.transaction import Tx
-from kestrel.catalogue.grid import settings
-from kestrel.catalogue.people import passwords, revocations
+from kestrel.catalogue.grid import careful
+from kestrel.catalogue.people import passwords
 from kestrel.model.accounts import ROOT
 from kestrel.model.events import Event
 
@@ -15,7 +15,6 @@ SUSPEND = "UPDATE accounts SET status = 'suspended' WHERE status = 'active' AND 
 LEAVE_ROOT = """DELETE FROM memberships m USING identities i, accounts a
     WHERE i.id = m.identity AND a.id = m.account AND a.name = $1 AND i.name <> $1 RETURNING i.name"""
 LOCK = "UPDATE identities SET password_hash = $2 WHERE name <> $1 AND password_hash IS NOT NULL RETURNING name"
-TRUSTED = "SELECT key, value FROM settings WHERE key = ANY($1::text[]) AND value <> '' ORDER BY key"
 
 Keys = list[tuple[object, ...]]
 
@@ -30,9 +29,7 @@ async def withhold_access(tx: Tx, sound_keys: Keys) -> list[str]:
     await tx.for_all(ADD_KEYS, sound_keys)
     suspended = await tx.column(SUSPEND, ROOT)
     locked = await tx.column(LOCK, ROOT, await passwords.hashed(secrets.token_hex()))
-    trusted = await tx.rows(TRUSTED, [group[0].key for group in revocations.TRUST])
-    await settings.change(tx, {key: "" for key, _ in trusted})
-    off = [f"{key} is switched off until you set it again. It was: {value}" for key, value in trusted]
+    off = await careful.withhold(tx)
     tx.events += [Event("setting.changed", detail=words) for words in off]
     return [
         "No catalogue here can say what access was taken away since the backup, so its signing keys are withdrawn, "

@@ -128,7 +128,7 @@ def take_over(
     if not all(one.complete or one.group.cell or eras.of(one.node).trusted for one in survivors):
         lines.append("Access may have been taken away in what is missing, so only root can sign in.")
         lines += ["It needs a new password, which the command that finishes gives it."] * isinstance(outcome, list)
-        lines.append("Any issuers, groups and proxies are switched off. The event feed has what they were.")
+        lines.append("Issuers, scratch marks and all other grants of trust are off. The event feed has what they were.")
     if not all(one.complete or one.group.cell for one in survivors):
         lines.append("Any drain with --dead goes on without that, since its store may have come back.")
     why = " until `kestrel deletion resume`" if complete else ", because the stores may be ahead of the catalogue"

@@ -1,0 +1,13 @@
+# A restore trusted a dropped authority again
+
+**Found by** a model that tested release 0.6.
+
+**How it showed.** An authority was dropped, or `x509.port` closed, after the backup. After the restore its certificate signed in as root.
+
+**Cause.** A restore carried over only the terms that somebody had listed, and this was not among them.
+
+**Fix.** Each setting and each column of a store declares [its careful side](../careful-sides.md), and one function merges by that.
+
+**Cost.** A restore with no replaced catalogue switches it off, so the operator sets it again.
+
+**Test.** `tests/catalogue/test_careful_sides.py`
