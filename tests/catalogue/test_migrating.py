@@ -159,7 +159,7 @@ async def test_a_start_migrates_only_once_no_older_process_beats(database_url, m
                 await db.peek(lambda tx: workers.beat(tx, 1, "api", "old-host", 1, {}, own=False))
                 await asyncio.sleep(0.05)
 
-        for name in (later := ["9001_more.expand.sql", "9002_less.final.sql"]):
+        for name in (later := ["9990_more.expand.sql", "9991_less.final.sql"]):
             (tmp_path / name).write_text("SELECT")
         beating = asyncio.create_task(beat())
         await eventually(lambda: db.peek(lambda tx: tx.value("SELECT count(*) FROM workers")))
@@ -168,7 +168,7 @@ async def test_a_start_migrates_only_once_no_older_process_beats(database_url, m
         while "old-host" not in caplog.text:
             assert not starting.done()
             await asyncio.sleep(0.05)
-        assert await migrate.needed(database_url) == ["9001_more.expand"]
+        assert await migrate.needed(database_url) == ["9990_more.expand"]
         beating.cancel()  # Its row stays, as after a power cut.
         await starting
     assert await migrate.needed(database_url) == await migrate.migrate(database_url) == []

@@ -86,7 +86,7 @@ def make_next_release(folder):
         Path(kestrel.__file__).parent, folder / "next" / "kestrel", ignore=shutil.ignore_patterns("__pycache__")
     )
     (init := package / "__init__.py").write_text(init.read_text().replace(kestrel.__version__, NEXT))
-    for name, script in ("9001_wider.expand.sql", EXPAND), ("9002_last.final.sql", FINAL):
+    for name, script in ("9990_wider.expand.sql", EXPAND), ("9991_last.final.sql", FINAL):
         (package / "catalogue" / "migrations" / name).write_text(script)
     return package.parent
 
@@ -112,7 +112,7 @@ def test_no_call_fails_on_the_way_to_the_next_release_or_back(tmp_path, next_rel
                 cluster.wait_until(lambda: cluster.sql("SELECT FROM workers WHERE pid = %s", [straggler.pid], cell=0))
                 done = cluster.json("upgrade", env=later, timeout=400)
                 assert (done["applied"], done["older"]) == (
-                    ["9001_wider.expand"],
+                    ["9990_wider.expand"],
                     [f"{kestrel.__version__} on {os.uname()[1]}"],
                 )
                 assert releases(cluster) == {kestrel.__version__, NEXT} and not is_finalised()
@@ -124,8 +124,8 @@ def test_no_call_fails_on_the_way_to_the_next_release_or_back(tmp_path, next_rel
             finally:
                 straggler.terminate()
         done = cluster.json("upgrade", env=later, timeout=400)
-        assert done["applied"] == ["9002_last.final"] and done["finalised"] and is_finalised()
+        assert done["applied"] == ["9991_last.final"] and done["finalised"] and is_finalised()
         assert Roster.load(cluster.directory).supervisor == supervisor and releases(cluster) == {NEXT}
         copy_a_file(cluster, tmp_path, "by-the-new-release")
         refused = cluster.cli("upgrade", check=False)
-        assert refused.returncode and "9002_last.final, from a later Kestrel" in refused.stderr
+        assert refused.returncode and "9991_last.final, from a later Kestrel" in refused.stderr

@@ -266,6 +266,23 @@ MUTATIONS = {
         "step",
         "catalogue/test_windows.py::test_unwatched_time_does_not_count_for_a_file_that_was_released_late",
     ),
+    "receipt-without-room": Mutation(
+        "catalogue/grid/receipts.py",
+        "bool(await tx.value(SQL.spill))",
+        "True",
+        "cells/test_receipts.py::test_a_window_stands_still_while_no_undo_could_commit",
+    ),
+    "window-ends-without-receipt": skipping(
+        "catalogue/grid/hearing.py",
+        "dids and not (await _read(tx)).reached",
+        "cells/test_receipts.py::test_a_cell_without_receipts_ends_nothing_although_cell_0_has_them",
+    ),
+    "undo-needs-every-cell": Mutation(
+        "catalogue/policy/stating/reading.py",
+        "quotas.budgets_within_reach if",
+        "quotas.budgets if",
+        "cells/test_receipts.py::test_an_undo_needs_no_cell_that_has_nothing_of_the_data",
+    ),
     "tape-for-undo": Mutation(
         "decisions/deletion/sparing.py",
         "elif wanting:",

@@ -16,8 +16,11 @@ def advancing(by):
         UPDATE clock SET moment = catalogue_clock() + {step}, reading = wall_clock();
         INSERT INTO clock_gaps (moment, wall) SELECT moment, reading FROM clock;
         UPDATE workers SET seen_at = seen_at + {step};
-        IF (SELECT to_jsonb(clock) ? 'attended_until' FROM clock) THEN  -- Earlier releases lack it.
+        IF (SELECT to_jsonb(clock) ? 'attended_until' FROM clock) THEN  -- Only 0.5 and 0.6 have it.
             UPDATE clock SET attended_until = attended_until + {step};
+        END IF;
+        IF (SELECT to_jsonb(clock) ? 'reached_until' FROM clock) THEN
+            UPDATE clock SET reached_until = reached_until + {step};
         END IF;
     END $$"""
 

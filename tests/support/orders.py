@@ -7,11 +7,11 @@ from unittest.mock import patch
 
 from kestrel.catalogue.cells import grid_changes
 from kestrel.catalogue.erasure import erasures
+from kestrel.catalogue.grid import receipts
 from kestrel.catalogue.lifecycle import collections, uploads
 from kestrel.catalogue.names import dids
 from kestrel.catalogue.names.dids import Author
 from kestrel.catalogue.people import scopes
-from kestrel.catalogue.queues import workers
 from kestrel.daemons import reaper
 from tests.support.rig import did, only
 from tests.support.rule_steps import expire, new_account, pass_time, sql
@@ -69,14 +69,14 @@ async def without_an_api(rig):
     """An API process dies, and another starts afterwards and stays. Time that the rig advances passes without one."""
 
     async def beat():
-        await rig.db.run(lambda tx: workers.beat(tx, 1, "api", "here", 1, {}, own=False))
+        await sql(rig, receipts.SQL.note)
 
     async def advance(by, with_one=rig.advance):
         await with_one(by)
-        await sql(rig, "UPDATE clock SET attended_until = attended_until - $1::interval", by)
+        await sql(rig, "UPDATE clock SET reached_until = reached_until - $1::interval", by)
 
     await beat()
     with patch.object(rig, "advance", advance):
         yield
     await beat()
-    await sql(rig, "UPDATE clock SET attended_until = attended_until + interval '1 hour'")
+    await sql(rig, "UPDATE clock SET reached_until = reached_until + interval '1 hour'")

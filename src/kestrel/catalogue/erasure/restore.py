@@ -35,7 +35,8 @@ async def pause_deletion(
 async def forget_doubtful(tx: Tx, never_confirmed: Collection[int] = ()) -> None:
     """A cell that has gone back does not know which undo windows have started anew, so all do."""
     await open_uploads.note_restore(tx, never_confirmed)
-    await tx.execute("UPDATE clock SET restarted = catalogue_now(), attended_until = NULL")
+    await tx.execute("UPDATE clock SET restarted = catalogue_now()")
+    await tx.execute("UPDATE clock SET reached_until = catalogue_now() + '10 s' WHERE reached_until IS NOT NULL")
     await tx.execute("DELETE FROM hearings")  # Or all the time since the backup would seem an outage of the others.
     # These are not tried again for a while, and a failure from the backup's time would show as their reason meanwhile.
     await tx.execute("UPDATE tasks SET attempts = 0, error = NULL, blamed = NULL WHERE job = 'reap' AND attempts > 0")

@@ -1,7 +1,7 @@
 """Hears the other cells that an owner needs in order to save data, so that their outages count towards no wait.
 
 Each cell records them by its own clock. So outages that overlap count once, and no two clocks are compared.
-Cell 0 is as good as away while no API process runs.
+A cell is as good as away, even to itself, while it gets no `receipts`.
 """
 
 from collections.abc import Collection
@@ -24,7 +24,7 @@ JITTER = timedelta(seconds=1)
 class _Word(NamedTuple):
     revision: int
     uncounted: timedelta  # It grows by each outage, even one that nobody saw.
-    attended: bool  # False in cell 0 while no API process runs.
+    reached: bool  # Its last receipt still counts.
 
 
 async def _read(tx: Tx) -> _Word:
@@ -44,7 +44,7 @@ async def listen(db: Database) -> None:
     async def hear(cell: int, owed: int) -> None:
         word, ours = await _ask(db.glance, cell), db.grid.revision
         revisions = (ours, word.revision) if word else (ours,)
-        uncounted = word.uncounted if word and word.attended and min(revisions) >= owed else None
+        uncounted = word.uncounted if word and word.reached and min(revisions) >= owed else None
         await db.peek(lambda tx: tx.execute(SQL.note, cell, uncounted, max(revisions), BRIEF, JITTER))
 
     if db.grid.cells:
@@ -68,14 +68,14 @@ async def require_subscriptions(tx: Tx) -> None:
 
 async def in_reach(tx: Tx, dids: Collection[int]) -> set[int]:
     """Those whose waits may end: every cell that they need answers, and `time_lost` has all its outages."""
-    if dids and not tx.grid.cell and not (await _read(tx)).attended:
+    if dids and not (await _read(tx)).reached:
         return set()
     needs = await tx.rows(SQL.needs, list(dids), _others(tx)) if dids and tx.grid.cells else ()
     found = set(dids)
     words = await side_by_side(_ask(tx.glance, row["cell"]) for row in needs)
     for (_, away, uncounted, needing), word in zip(needs, words, strict=True):
         unrecorded = word and uncounted is not None and word.uncounted > uncounted + JITTER
-        if away or unrecorded or not (word and word.attended and _is_known(tx, word)):
+        if away or unrecorded or not (word and word.reached and _is_known(tx, word)):
             found.difference_update(needing)
     return found
 

@@ -1,5 +1,5 @@
 -- name: uncounted
-SELECT wall_clock() - catalogue_clock() + unattended, attended_until < catalogue_now() IS NOT TRUE FROM clock;
+SELECT wall_clock() - catalogue_clock() + unreached, reached_until < catalogue_now() IS NOT TRUE FROM clock;
 
 -- name: needed
 -- Those of the cells $1 that some DID here needs, each with the revision that both should have by now.

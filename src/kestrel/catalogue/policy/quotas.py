@@ -107,12 +107,12 @@ async def complete(tx: Tx, found: Iterable[Budget], *, with_held: bool = False, 
                 limit.spare += limit.under(standing.spare)
 
 
-async def budgets_within_reach(tx: Tx, accounts: Iterable[int]) -> dict[int, Budget]:
-    """Like `budgets`, but it waits for no cell. It is for daemons, which try again what does not fit."""
+def budgets_within_reach(tx: Tx, accounts: Iterable[int]) -> Question[dict[int, Budget]]:
+    """Like `budgets`, but it waits for no cell. It is for work after which daemons try again what did not fit."""
     asked = budgets(tx, accounts)
     if isinstance(asked, _OfCells):
         asked.at_worst = True
-    return await asked
+    return asked
 
 
 async def budgets_for(tx: Tx, sizes: Mapping[tuple[int, int], int]) -> dict[int, Budget]:

@@ -53,7 +53,8 @@ SELECT id, lost FROM rules, time_lost(did, timed_at) lost WHERE id = ANY($1::big
 -- An owner may act as soon as a cell is back, before its absence is in `silences`.
 SELECT id, lost FROM rules, LATERAL (
     SELECT time_lost(did, timed_at) + greatest('0', max(catalogue_now() - greatest(at, timed_at))) AS lost
-    FROM hearings WHERE away AND needs_cell(did, cell)) owed
+    FROM (SELECT at FROM hearings WHERE away AND needs_cell(did, cell)
+          UNION ALL SELECT reached_until FROM clock WHERE reached_until < catalogue_now()) absences) owed
 WHERE id = ANY($1::bigint[]) AND lost > '0';
 
 -- name: put_off

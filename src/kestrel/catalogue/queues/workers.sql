@@ -1,9 +1,7 @@
 -- name: beat
 INSERT INTO workers (id, role, host, pid, arrears, sightings, skew, busy, failing, commits, crossings, claims, release, knows)
 SELECT $1, $2, $3, $4, $5, $7, $8::float8 - extract(epoch FROM wall_now()), $9, $10, $11, $12, $13, $14, $15
-FROM set_config('synchronous_commit', 'off', true),
-    (SELECT count(note_api()) WHERE $2 = 'api' AND NOT EXISTS (SELECT FROM this_cell WHERE id > 0)) noted (times)
-WHERE times >= 0
+FROM set_config('synchronous_commit', 'off', true)
 ON CONFLICT (id) DO UPDATE
 SET seen_at = catalogue_now(), arrears = excluded.arrears, sightings = excluded.sightings, skew = excluded.skew, busy = excluded.busy,
     failing = excluded.failing, commits = excluded.commits, crossings = excluded.crossings, claims = excluded.claims

@@ -11,8 +11,8 @@ CREATE TABLE clock (
     gained    interval NOT NULL DEFAULT '0',  -- How much of that never passed, by the processes' steady clocks.
     repaid    interval NOT NULL DEFAULT '0',  -- How much has been left out of `moment` for it.
     pace      float8 NOT NULL DEFAULT 1,  -- Until the next reading.
-    attended_until timestamptz,  -- In cell 0: from then on no API process counts as running. Null before the first.
-    unattended interval NOT NULL DEFAULT '0'  -- For how long none did, in all.
+    reached_until timestamptz,  -- When the last receipt of an API process runs out. Null before the first.
+    unreached interval NOT NULL DEFAULT '0'  -- For how long there was none, in all.
 );
 
 -- At that moment of the catalogue's, the time of day went on from `wall`. So a stamp is shown as it was when it was made.

@@ -52,24 +52,24 @@ CREATE TABLE hearings (
     revision  bigint NOT NULL  -- The later of the two cells' at the last try.
 );
 
--- When those cells were away, by this one's clock. Cell 0 counts as away while no API process runs, even to itself.
+-- When those cells were away, by this one's clock. Its own time without a receipt counts as cell 0's.
 CREATE TABLE silences (cell integer NOT NULL, span tstzrange NOT NULL);
 CREATE INDEX silences_end ON silences (upper(span));
 
--- An API process's heartbeat in cell 0. As of any outage, the first ten seconds count.
-CREATE FUNCTION note_api() RETURNS void LANGUAGE plpgsql AS $$
+-- An API process could have undone an erasure here. As of any outage, the first ten seconds count.
+CREATE FUNCTION note_receipt() RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
     last timestamptz;
 BEGIN
-    SELECT attended_until INTO last FROM clock
-    WHERE attended_until > catalogue_now() + interval '9 seconds' IS NOT TRUE FOR UPDATE SKIP LOCKED;
+    SELECT reached_until INTO last FROM clock
+    WHERE reached_until > catalogue_now() + interval '9 seconds' IS NOT TRUE FOR UPDATE SKIP LOCKED;
     IF FOUND THEN
         PERFORM set_config('synchronous_commit', 'off', true);
         IF last < catalogue_now() THEN
             INSERT INTO silences VALUES (0, tstzrange(last, catalogue_now()));
         END IF;
-        UPDATE clock SET attended_until = catalogue_now() + interval '10 seconds',
-            unattended = unattended + greatest('0', catalogue_now() - last);
+        UPDATE clock SET reached_until = catalogue_now() + interval '10 seconds',
+            unreached = unreached + greatest('0', catalogue_now() - last);
     END IF;
 END $$;
 

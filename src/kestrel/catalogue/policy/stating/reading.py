@@ -66,7 +66,8 @@ async def read(tx: Tx, requests: list[RuleRequest], manner: Manner, left: dict[i
 
     asked = repeats.ask(tx, keys)
     beneath = planning.units_beneath(tx, {entry.id for entry in targets.values()} - too_wide - too_many)
-    allowed = quotas.budgets(tx, (request.account for request in requests))
+    budgets_of = quotas.budgets_within_reach if manner.anyhow else quotas.budgets  # An undo waits for no further cell.
+    allowed = budgets_of(tx, (request.account for request in requests))
     # Beside others, the units of containers would cost the catalogue kilobytes each until the last had been read.
     await ask_together(asked, allowed, *([] if containers else [beneath]))
     earlier = await repeats.Earlier.read(tx, keys, await asked, anyhow=manner.anyhow)
