@@ -28,6 +28,7 @@ with its present status. The rest is as of its time, and [docs/](../docs/archite
 - [A new database password, and a new PostgreSQL](routine-care.md)
 - [Incremental bases, from the third node](incremental-bases.md)
 - [Noticing that a site's own server has gone back](own-server.md)
+- [A server is compared with the commits that it acknowledged](acknowledged-commits.md)
 - [Each term declares its careful side](careful-sides.md)
 - [Answers from a complete reading](whole-answers.md)
 - [Counting a read before it is answered](counting-reads.md)

@@ -1,6 +1,6 @@
 # Noticing that a site's own server has gone back
 
-**Status:** built. See `catalogue/db/own_server.py`.
+**Status:** built. See `catalogue/db/own_server.py`. Since 0.7 it only decides whether anybody saw the server stop, and [the commits themselves](acknowledged-commits.md) are compared too. "Whatever saves data leaves an event" was wrong.
 
 ## The problem
 

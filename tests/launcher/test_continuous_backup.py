@@ -103,6 +103,7 @@ def test_a_disk_that_was_put_back_does_not_spoil_the_backup(backed_up, tmp_path)
     shutil.rmtree(cluster.dir / "catalogue")
     (tmp_path / "snapshot").rename(cluster.dir / "catalogue")
     cluster.start()
+    cluster.cli("rotate", "root-password")  # Nobody else may see the status now.
     cluster.wait_until(lambda: "a later state" in backup_problems(cluster))
     with cluster.held("backup"):
         as_admin(cluster, "UPDATE backup_series SET cuts = cuts + 1000")  # As a long while in another folder does.

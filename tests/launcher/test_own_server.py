@@ -10,10 +10,14 @@ import psycopg
 import pytest
 
 from kestrel.catalogue.db.database import Database
-from kestrel.launcher.database import own_server
+from kestrel.catalogue.grid import settings
+from kestrel.launcher.database import founding, own_server
+from kestrel.launcher.database.contents import Contents, Founding
+from kestrel.launcher.directory import Directory
 from kestrel.launcher.processes import binaries, unprivileged
 from kestrel.model.errors import CannotAuthenticate, KestrelError
 from kestrel.model.events import Event
+from kestrel.model.settings import Doubt
 from tests.support.cluster import Cluster, wait_until
 from tests.support.ports import held_ports
 from tests.support.receiver import receiving
@@ -54,9 +58,9 @@ class Site:
         self.run("pg_ctl", "-D", name, "-l", f"{name}.log", "-w", "start")
         self._running = name
 
-    def stop(self):
+    def stop(self, mode="fast"):
         if self._running:
-            self.run("pg_ctl", "-D", self._running, "-w", "stop")
+            self.run("pg_ctl", "-D", self._running, "-w", "-m", mode, "stop")
             self._running = None
 
 
@@ -77,13 +81,18 @@ def upload(cluster, dataset):
 
 def doubt(cluster):
     """As it is stored, once Kestrel answers on this start of the server."""
-    wait_until(lambda: cluster.cli("deletion", "status", check=False).returncode == 0)
+
+    def answers():
+        said = cluster.cli("deletion", "status", check=False)
+        return not said.returncode or "Nobody can sign in" in said.stderr
+
+    wait_until(answers)
     return "".join(row["value"] for row in cluster.sql("SELECT value FROM settings WHERE key = 'deletion.doubt'"))
 
 
 def test_the_servers_own_backup_pauses_deletion_and_an_undone_erasure_stays_undone(site, tmp_path):
-    settings = {"erasure.window": "10min", "deletion.token_life": "1s", "upload.keep": "0s"}
-    with Cluster(tmp_path, settings, grid=GRID, database_url=site.url) as cluster:
+    terms = {"erasure.window": "10min", "deletion.token_life": "1s", "upload.keep": "0s"}
+    with Cluster(tmp_path, terms, grid=GRID, database_url=site.url) as cluster:
         content = upload(cluster, "demo:precious")
         cluster.cli("erase", "demo:precious", "--yes")
         site.back_up("base")
@@ -92,6 +101,7 @@ def test_the_servers_own_backup_pauses_deletion_and_an_undone_erasure_stays_undo
         site.serve("base")
         cluster.start()
         assert doubt(cluster) == "behind"
+        cluster.cli("rotate", "root-password")
         assert cluster.json("deletion", "status")["paused"]
         assert "catalogue_in_doubt" in [one["kind"] for one in cluster.client.get("/v1/status")["problems"]]
         assert "restore --in-place" in cluster.cli("deletion", "resume", check=False).stderr
@@ -132,8 +142,9 @@ def test_a_restart_pauses_deletion_only_if_nobody_saw_the_server_stop(site, tmp_
         assert not doubt(cluster)
         assert not cluster.json("deletion", "status")["paused"]
 
-        site.serve("base")  # From before that resumption, so nothing can be compared with it.
-        assert doubt(cluster) == "unknown"
+        cluster.cli("account", "add", "later")
+        site.serve("base")  # From before that resumption.
+        assert doubt(cluster) == "behind"
 
 
 def test_running_processes_notice_the_backup_and_the_right_server_can_still_come_back(site, tmp_path):
@@ -206,18 +217,48 @@ async def test_a_process_notices_the_loss_of_a_write_that_no_heartbeat_followed(
     monkeypatch.setattr("kestrel.catalogue.db.own_server._record", None)
     await own_server.prepare(site.url)
     with closing(Database(site.url)) as db, psycopg.connect(site.url, autocommit=True) as behind_its_back:
+        behind_its_back.execute("INSERT INTO signing_keys VALUES ('key', 'pem', now())")
         await save(db)
         await db.peek(lambda tx: db.pool.memory.look(tx.connection))
         site.back_up("standby")
         if how == "before a resumption":
-            behind_its_back.execute("UPDATE own_server SET line = DEFAULT")
+            await db.run(settings.settle_doubt)
         await save(db)
         assert await reconnect(db, site) == ("", False)
         if how == "snapshot with memory":  # The server has not started anew.
-            behind_its_back.execute("DELETE FROM event_batches WHERE tx = last_tx_with_events()")
+            behind_its_back.execute("UPDATE last_commits SET number = number - 1")
         else:
             site.serve("standby")
-        assert await reconnect(db, site) == ("unknown" if "resumption" in how else "behind", True)
+        assert await reconnect(db, site) == ("behind", True)
+
+
+@pytest.mark.parametrize("loses", [True, False], ids=["an old disk", "a crash"])
+async def test_the_folder_knows_a_write_without_events_once_it_is_answered(site, monkeypatch, tmp_path, loses):
+    monkeypatch.setattr("kestrel.catalogue.db.own_server._record", None)
+    monkeypatch.setattr("kestrel.catalogue.db.seen_eras._folder", tmp_path / "eras")
+    await own_server.prepare(site.url)
+    with psycopg.connect(site.url) as connection:
+        connection.execute("INSERT INTO signing_keys VALUES ('key', 'pem', now())")
+    site.back_up("base")
+    with closing(Database(site.url)) as db:
+        db.serves_callers = True
+        await db.run(lambda tx: tx.execute("DELETE FROM tokens"))
+    site.stop("immediate")
+    site.serve("base" if loses else "first")
+    with closing(Database(site.url)) as other:
+        assert ((await reconnect(other, site))[0] == "behind") == loses
+
+
+@pytest.mark.parametrize("command", ["migrate", "restore --in-place"])
+async def test_a_backup_from_before_the_watch_is_doubted_and_watched(site, monkeypatch, tmp_path, command):
+    monkeypatch.setattr("kestrel.catalogue.db.own_server._record", None)  # As in a container.
+    await founding.fill(site.url, Founding("secret", Contents(None, {})), Contents(None, {}))
+    if command == "migrate":
+        assert Doubt.UNKNOWN.advice in "".join(await own_server.prepare(site.url))
+    else:
+        await own_server.restore_in_place(site.url, Directory(tmp_path), trusted=False)
+    with psycopg.connect(site.url) as connection:
+        assert connection.execute("SELECT count(*) FROM own_server").fetchall() == [(1,)]
 
 
 @pytest.mark.parametrize("watched", [True, False], ids=["watched", "made by 0.5"])

@@ -30,6 +30,8 @@ def copy_disk(cluster, cell, snapshot):
 
 
 def put_back(cluster, cell, snapshot):
+    """With the machine's record of commits, so that it takes the other cells to tell."""
+    shutil.rmtree(cluster.dir / "commits")
     shutil.rmtree(disk := cluster.directory.at(cell).postgres_data("catalogue"))
     snapshot.rename(disk)
 
@@ -67,7 +69,8 @@ def test_a_directory_that_is_put_back_denies_no_name_and_gives_none_out_again(st
                 with cluster.held("catalogue"):
                     put_back(cluster, cell, snapshot)
                     callers = [threads.submit(one) for one in (meddle, look)]
-                cluster.wait_until(lambda: says(cluster, "SELECT FROM this_start WHERE awaited = 1"))
+                # A process that has run on may remember a commit, and then needs no other cell.
+                cluster.wait_until(lambda: says(cluster, f"SELECT FROM this_start WHERE awaited = 1 UNION {CLOSED}"))
         cluster.wait_until(lambda: says(cluster, CLOSED, cell))
         cluster.cli("backup", tmp_path / "backup")
         cluster.cli("restore", tmp_path / "backup", "--cell", cell, "--yes", timeout=280)

@@ -2600,9 +2600,33 @@ MUTATIONS = {
     ),
     "commits-are-not-remembered": Mutation(
         "catalogue/db/database.py",
-        "self.pool.memory.note(reached)",
+        "await remember()",
         "pass",
         "launcher/test_own_server.py::test_a_process_notices_the_loss_of_a_write_that_no_heartbeat_followed",
+    ),
+    "commits-are-not-recorded": Mutation(
+        "catalogue/db/acknowledged.py",
+        "_write(record, slot, seen)",
+        "pass",
+        "launcher/test_own_server.py::test_the_folder_knows_a_write_without_events_once_it_is_answered",
+    ),
+    "branches-are-not-remembered": Mutation(
+        "catalogue/db/database.py",
+        "await branch()",
+        "pass",
+        "launcher/test_old_disks.py::test_a_cell_that_lacks_only_its_part_of_a_crossing_is_closed_until_it_is_restored",
+    ),
+    "behind-lets-people-in": Mutation(
+        "catalogue/people/access.py",
+        "tx.grid[DELETION_DOUBT] is Doubt.BEHIND",
+        "False",
+        "launcher/test_old_disks.py::test_one_that_lacks_a_commit_deletes_nothing_and_lets_only_a_new_root_password_in",
+    ),
+    "containers-trust-an-unwatched-backup": Mutation(
+        "launcher/database/own_server.py",
+        " or not own_server.has_folder()",
+        "",
+        "launcher/test_own_server.py::test_a_backup_from_before_the_watch_is_doubted_and_watched",
     ),
     "restore-trusts-a-doubted-catalogue": Mutation(
         "launcher/restoring/past.py",

@@ -11,6 +11,8 @@ BUILT_IN = re.compile(
 MAY_READ_IT = {
     "db/timekeeping.py": "the catalogue's clock runs with it",
     "migrations/1343_fast_clocks.sql": "likewise",
+    "db/acknowledged.py": "catalogues that have parted share no other clock",
+    "migrations/6200_acknowledged_commits.expand.sql": "likewise",
     "db/transaction.py": "Tx.wall",
     "grid/hearing.sql": "a cell's outage shows in how far its clock has fallen behind it",
     "grid/signing_keys.py": "stores judge tokens by it",

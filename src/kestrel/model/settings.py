@@ -38,7 +38,7 @@ class Setting(Generic[T]):
 
 
 class Doubt(StrEnum):
-    """Whether a catalogue on the site's own PostgreSQL lacks writes that it once had."""
+    """Whether the catalogue lacks writes that it once had."""
 
     NONE = ""
     UNKNOWN = "unknown"
@@ -47,7 +47,7 @@ class Doubt(StrEnum):
     @property
     def advice(self) -> str:
         if self is Doubt.BEHIND:
-            return "The catalogue lacks writes that it had. Run: kestrel restore --in-place"
+            return "The catalogue lacks writes that it had. Restore a backup, or run: kestrel restore --in-place"
         return (
             "PostgreSQL has started anew, and no process here saw it stop. If a backup or a snapshot was put back, "
             "run: kestrel restore --in-place. If not: kestrel deletion resume"
@@ -303,7 +303,7 @@ DELETION_DOUBT = _define(
     care.MENDED,
     "",
     Doubt,
-    "Pauses deletion while a PostgreSQL of your own may have gone back (`unknown`), or has (`behind`).",
+    "Pauses deletion while the catalogue may have gone back (`unknown`). If it has (`behind`), sign-in too.",
 )
 FORMER_API = _define(
     "deletion.former_api",

@@ -17,7 +17,7 @@ from weakref import WeakSet
 
 import asyncpg
 
-from kestrel.catalogue.db import allowances, changed_stores, last_commits, migrate, own_server, timekeeping, verdicts
+from kestrel.catalogue.db import allowances, changed_stores, last_commits, migrate, timekeeping, verdicts
 from kestrel.catalogue.db.across import Crossing
 from kestrel.catalogue.db.connections import BORROWER, SESSION, Pool, Silenced, for_everyone
 from kestrel.catalogue.db.directory import Directory
@@ -34,12 +34,13 @@ from kestrel.model.errors import KestrelError, ServiceUnavailable
 from kestrel.model.funds import Uncounted
 from kestrel.model.grid import Grid, KeyRecord
 from kestrel.model.links import Break
-from kestrel.model.settings import API_OUTAGE_PATIENCE
+from kestrel.model.settings import API_OUTAGE_PATIENCE, DELETION_DOUBT
 from kestrel.model.stores import Store, own_columns
 from kestrel.net.clock import CellClock, clock, steady
 
 T = TypeVar("T")
 Work = Callable[[Tx], Awaitable[T]]
+Remember = Callable[[], Awaitable[None]]
 
 DEADLINE = 25.0
 LONG_DEADLINE = 3600.0
@@ -410,6 +411,7 @@ class Database:
         committing = committed = whole = False
         crossing: Crossing | None = None
         commit: last_commits.Commit | None = None
+        branches: list[Remember] = []
         untimed = long or needs.untimed
         opening = UNPINNED.format("") if long else UNTIMED if untimed else _timed(needs.stretch)
         reset = "; RESET transaction_timeout" if untimed else ""
@@ -422,7 +424,7 @@ class Database:
                 tx = Tx(connection, self.grid, actor, self.glance)
                 async with AsyncExitStack() if tx.grid.cells else nullcontext() as others:
                     if others is not None:
-                        join = partial(self._join, others, actor, opening, untimed, deadline, [connection])
+                        join = partial(self._join, others, actor, opening, untimed, deadline, [connection], branches)
                         crossing = Crossing(tx, join, self.directory, needs.patience, needs.stretch)
                         crossing.counted, crossing.untimed, began = needs.counted, untimed, time.monotonic()
                     try:
@@ -432,11 +434,14 @@ class Database:
                         if crossing and (needs.borrowing or time.monotonic() - began > CHEAP_TO_REPEAT):
                             brief = time.monotonic() - began < WORTH_REPEATING
                             await allowances.cover(tx, rather_ahead=brief and not needs.lent_ahead)
+                        has_events = bool(tx.events)
                         await tx.flush()
                         if crossing and crossing.others:
                             await crossing.prepare()
-                        reached = await own_server.reached(connection) if self.pool.memory.is_needed else None
-                        committing, commit = True, last_commits.next_of(connection) if self.serves_callers else None
+                        matters = has_events or (crossing and crossing.others)
+                        is_noted = self.serves_callers or (matters and self.pool.witness.line is not None)
+                        committing, commit = True, last_commits.next_of(connection) if is_noted else None
+                        remember = self._remembering(commit, tx.grid)
                         noted = commit.statement if commit else ""
                         await connection.execute(f"{tx.last_checks()}; {noted}; EXECUTE fence; COMMIT{reset}")
                     except (KestrelError, UNSENT, SHORT, Uncounted, *CONFLICTS) as refusal:
@@ -446,23 +451,25 @@ class Database:
                             await crossing.roll_back()
                     else:
                         require_replicated(connection)
-                        self.pool.memory.note(reached)  # A failover may lose it before the next heartbeat.
                         committed, self._fences = True, self._fences + 1
                         whole = not (crossing and crossing.others) or await crossing.commit()
         except ConnectionError as error:
             if committing and not committed:
-                if (known := await self._took_effect(commit)) is None:
+                if (known := await self._took_effect(commit if self.serves_callers else None)) is None:
                     raise self._unavailable("went away while saving. It is safe to try again.") from error
                 committed, whole = known, not (crossing and crossing.others)
-                self.pool.memory.note(reached if committed else None)
             if not committed:
                 raise
         if committed and tx.wakes:
             self.on_wake(tx.wakes)
+        if committed:
+            await remember()
         if committed and crossing:
             self.tally.note(crossed=bool(crossing.others))
         if committed and crossing and not whole:
             await self._finish(crossing.verdict)
+        for branch in branches if committed else ():
+            await branch()
         if isinstance(outcome, UNSENT):
             if needs.sending:
                 raise outcome
@@ -481,6 +488,16 @@ class Database:
             needs.borrowing = True
             needs.counted.update(outcome.accounts if isinstance(outcome, Uncounted) else ())
         return outcome
+
+    def _remembering(self, commit: last_commits.Commit | None, grid: Grid) -> Remember:
+        """For when it has taken effect. A catalogue in doubt teaches nothing, since the right one may yet be put back.
+
+        A site's own server may fail over as this machine loses power, so a caller waits until the record is synced.
+        """
+        witness, synced = self.pool.witness, self.serves_callers and self.pool.memory.is_needed
+        if commit and witness.line is not None and not grid[DELETION_DOUBT]:
+            return partial(witness.note, commit, witness.line, synced=synced)
+        return _unwatched
 
     async def _took_effect(self, commit: last_commits.Commit | None) -> bool | None:
         """None if that cannot be found out in time."""
@@ -510,6 +527,7 @@ class Database:
         untimed: bool,
         deadline: float,
         unminded: list[asyncpg.Connection],
+        branches: list[Remember],
         cell: int,
         limits: str,
     ) -> Tx:
@@ -521,12 +539,14 @@ class Database:
                 with for_everyone(queue=False):
                     connection = await loan.enter_async_context(db.pool.borrow(deadline))
                 await db._keep_time(connection)
-                await db._begin(connection, f"{opening}; {limits}")
+                commit = None if db.pool.witness.line is None else last_commits.next_of(connection)
+                await db._begin(connection, f"{opening}; {limits}; {commit.statement if commit else ''}")
                 if untimed:
                     loan.push_async_exit(partial(_limit_again, connection))
                 loans.push_async_exit(loan.pop_all())
         except (ConnectionError, TimeoutError) as error:
             raise Away(cell) from error
+        branches.append(db._remembering(commit, db.grid))
         loans.callback(asyncio.create_task(db._drop_if_silent(connection)).cancel)
         if unminded:  # The leader's, which needs that only from now on.
             loans.callback(asyncio.create_task(self._drop_if_silent(unminded.pop())).cancel)
@@ -612,6 +632,10 @@ def _timed(stretch: int) -> str:
 
 
 async def _nothing(tx: Tx) -> None:
+    pass
+
+
+async def _unwatched() -> None:
     pass
 
 

@@ -13,7 +13,8 @@ import asyncpg
 
 from kestrel.catalogue.db.fences import FENCE
 
-PREPARED = """PREPARE note_commit (uuid, bigint) AS INSERT INTO last_commits AS c (session, number) VALUES ($1, $2)
+PREPARED = """PREPARE note_commit (uuid, bigint) AS
+    INSERT INTO last_commits AS c (session, number, at) VALUES ($1, $2, catalogue_clock())
     ON CONFLICT (session) DO UPDATE SET number = CASE WHEN NOT c.closed THEN excluded.number END, at = excluded.at"""
 _CLOSE = f"""INSERT INTO last_commits (session, number, closed) VALUES ($1, 0, true)
     ON CONFLICT (session) DO UPDATE SET closed = true RETURNING number, ({FENCE})"""
@@ -26,7 +27,7 @@ class Commit(NamedTuple):
 
     @property
     def statement(self) -> str:
-        """It shares a message with COMMIT."""
+        """It shares a message with COMMIT, or in a branch of a crossing with BEGIN."""
         return f"EXECUTE note_commit('{self.session}', {self.number:d})"
 
 

@@ -3,7 +3,7 @@
 Such a catalogue looks whole, and would carry out erasures that were undone since. So each process remembers how far it
 has seen the catalogue come, also in its machine's folder, and says so when it connects. After any start of the server
 deletion is in doubt, until somebody who saw the former run's end finds that nothing is missing.
-See journal/own-server.md.
+`acknowledged` has the commits themselves. See journal/own-server.md.
 """
 
 import asyncio
@@ -52,20 +52,15 @@ def keep_in(record: Path | None) -> None:
     _record = record
 
 
+def has_folder() -> bool:
+    return _record is not None
+
+
 def recorded() -> Reached | None:
     try:
         return msgspec.json.decode(_record.read_bytes(), type=Reached) if _record else None
     except (OSError, msgspec.DecodeError):  # It then vouches for nothing.
         return None
-
-
-async def reached(connection: asyncpg.Connection) -> Reached | None:
-    """A catalogue that is in doubt teaches nothing, since the right one may yet be put back."""
-    for line, run, tx, moment, present in await connection.fetch(_REACHED, DELETION_DOUBT.key):
-        if run != present:
-            raise ConnectionError("its tables have been loaded anew")  # So that a new connection enters it.
-        return Reached(moment, tx, line, run)
-    return None
 
 
 class Memory:
@@ -86,13 +81,13 @@ class Memory:
         return Entry(Doubt(doubt), ahead)
 
     async def look(self, connection: asyncpg.Connection) -> None:
-        self.note(await reached(connection))
-
-    def note(self, new: Reached | None) -> None:
-        """Only what is committed. Answers may arrive out of order."""
-        old = self.seen
-        if new and not (old and (old.line, old.run) == (new.line, new.run) and old.tx > new.tx):
-            self.seen = new
+        """A catalogue that is in doubt teaches nothing, since the right one may yet be put back."""
+        for line, run, tx, moment, present in await connection.fetch(_REACHED, DELETION_DOUBT.key):
+            if run != present:
+                raise ConnectionError("its tables have been loaded anew")  # So that a new connection enters it.
+            old = self.seen
+            if not (old and (old.line, old.run) == (line, run) and old.tx > tx):  # Answers may arrive out of order.
+                self.seen = Reached(moment, tx, line, run)
 
     async def keep(self) -> None:
         if self.seen and _record:

@@ -6,6 +6,7 @@ from typing import TypeVar
 
 import msgspec
 
+from kestrel.catalogue.db import acknowledged
 from kestrel.catalogue.db.database import DEADLINE
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.grid import ledger, stores
@@ -91,6 +92,7 @@ async def change(tx: Tx, values: Mapping[str, str], *, revoking: bool = True) ->
 async def settle_doubt(tx: Tx) -> None:
     """On the operator's word. What any process remembers of the time before then counts no more."""
     await tx.execute("UPDATE own_server SET line = DEFAULT, former_run = NULL")
+    await tx.execute(acknowledged.BEGIN_LINE)
     await tx.execute("DELETE FROM settings WHERE key = $1", DELETION_DOUBT.key)
 
 

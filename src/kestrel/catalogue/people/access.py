@@ -17,7 +17,7 @@ from kestrel.catalogue.people import accounts, passwords
 from kestrel.model.accounts import ROOT, Caller, Membership, is_oidc
 from kestrel.model.errors import CannotAuthenticate, InvalidObject, NotFound, UnsupportedOperation
 from kestrel.model.events import Event
-from kestrel.model.settings import OIDC_AUDIENCE, OIDC_ISSUER, OIDC_SCOPE
+from kestrel.model.settings import DELETION_DOUBT, OIDC_AUDIENCE, OIDC_ISSUER, OIDC_SCOPE, Doubt
 
 SQL = statements_beside(__file__)
 
@@ -77,6 +77,9 @@ async def sessions(tx: Tx, tokens: list[str]) -> list[Session | Exception]:
 async def find_login(tx: Tx, identity: str, account: str | None, by_group: Sequence[str] | None = None) -> Login | None:
     """If `by_group` is given, a membership that a group gave counts only in those accounts."""
     row = await tx.row(SQL.login, identity, account, by_group)
+    # Any right may have been taken away in what it lacks. Root's password was withdrawn when that was found out.
+    if tx.grid[DELETION_DOUBT] is Doubt.BEHIND and not (identity == ROOT and row and row[1] != passwords.WITHDRAWN):
+        raise CannotAuthenticate(f"Nobody can sign in for now. {Doubt.BEHIND.advice}")
     return Login._make((*row[:6], Caller(*row[6:]))) if row else None
 
 

@@ -11,7 +11,8 @@ from kestrel.model.settings import DELETION_DOUBT
 UNWATCH = f"DELETE FROM own_server; DELETE FROM settings WHERE key = '{DELETION_DOUBT.key}'"
 _WATCH = """INSERT INTO own_server (run, last_tx, ahead) SELECT server_run(), last_tx_with_events(), has_future_ids()
     WHERE NOT EXISTS (SELECT FROM own_server) RETURNING true"""
-_IN_DOUBT = "SELECT run <> server_run() OR EXISTS (SELECT FROM settings WHERE key = $1 AND value <> '') FROM own_server"
+_IN_DOUBT = """SELECT EXISTS (SELECT FROM own_server WHERE run <> server_run())
+    OR EXISTS (SELECT FROM settings WHERE key = $1 AND value <> '')"""
 
 
 async def watch(tx: Tx) -> bool:

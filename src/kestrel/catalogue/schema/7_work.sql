@@ -135,7 +135,7 @@ CREATE TABLE in_hand (
     since  timestamptz NOT NULL DEFAULT catalogue_now()
 );
 
--- The latest commit of each of the API's connections. It is `closed` once somebody has asked after it.
+-- The latest commit of each connection, if a caller or a witness needs it. It is `closed` once somebody has asked after it.
 CREATE TABLE last_commits (
     session uuid PRIMARY KEY,
     number  bigint NOT NULL,

@@ -14,6 +14,7 @@ from kestrel.catalogue.db.database import side_by_side
 from kestrel.catalogue.db.releases import migrate_unless_in_use
 from kestrel.launcher.across_cells import cells, vouching
 from kestrel.launcher.across_cells.enlarging import enlarge
+from kestrel.launcher.database import own_server
 from kestrel.launcher.database.founding import system_of
 from kestrel.launcher.database.group import Group
 from kestrel.launcher.directory import Directory
@@ -55,6 +56,7 @@ class OtherCells:
         """Before a change to cell 0's grid needs them."""
         if not self._plan.deployed:
             await side_by_side(group.prepare(partial(migrate_unless_in_use, group.url)) for group in self._needed)
+            await side_by_side(own_server.compare(group.url) for group in self._needed)
 
     async def compare(self) -> str | None:
         """Closes a cell that has gone back before anything is started on it. Says why, if that is cell 0."""
@@ -171,7 +173,9 @@ class OtherCells:
             await group.prepare(partial(migrate_unless_in_use, group.url))
             return self._start_unattended(group)
         serving = self._serve(group)
-        if why := await (cells.unless_closed(group, serving) if group.cell in plan.directories else serving):
+        if why := await (
+            cells.unless_closed(group, serving) if group.admin_url or group.cell in plan.directories else serving
+        ):
             log.warning("%s", why)
             self._start_unattended(group)
 

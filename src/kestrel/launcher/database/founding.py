@@ -11,6 +11,7 @@ import asyncpg
 from kestrel.catalogue.admin.apply import apply
 from kestrel.catalogue.admin.bootstrap import bootstrap
 from kestrel.catalogue.cells import grid_changes
+from kestrel.catalogue.db.acknowledged import RUN_BY_KESTREL
 from kestrel.catalogue.db.connections import CONNECTION_ERRORS, SYSTEM
 from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.db.releases import migrate_unless_in_use
@@ -25,7 +26,6 @@ from kestrel.model.stores import Store
 from kestrel.storage.tokens import new_signing_key
 
 FOUNDED = "SELECT EXISTS (SELECT FROM signing_keys)"
-_NOTE = "Has had a catalogue."
 _NOTE_ON_OWNER = "SELECT shobj_description(oid, 'pg_authid') FROM pg_roles WHERE rolname = $1"
 
 
@@ -58,12 +58,12 @@ async def was_ever_founded(admin_url: str) -> bool:
 async def is_run_by_kestrel(url: str) -> bool:
     """Kestrel leaves that note only on servers of its own."""
     async with connected(url) as connection:
-        return bool(await connection.fetchval(_NOTE_ON_OWNER, OWNER) == _NOTE)
+        return bool(await connection.fetchval(_NOTE_ON_OWNER, OWNER) == RUN_BY_KESTREL)
 
 
 async def note_founded(admin_url: str) -> None:
     async with connected(admin_url) as connection:
-        await connection.execute(f"COMMENT ON ROLE {OWNER} IS '{_NOTE}'")
+        await connection.execute(f"COMMENT ON ROLE {OWNER} IS '{RUN_BY_KESTREL}'")
 
 
 async def admit(admin_url: str, url: str) -> None:

@@ -1,6 +1,7 @@
-"""Starts on a PostgreSQL of the site's own, and takes in a backup that the site has restored there."""
+"""Starts on a server that may have been put back, and takes in a backup that the site has restored there."""
 
 import asyncio
+from contextlib import suppress
 from datetime import UTC, datetime
 
 from kestrel.catalogue.admin import draining
@@ -17,6 +18,7 @@ from kestrel.launcher.database import founding
 from kestrel.launcher.directory import Directory
 from kestrel.launcher.errors import LaunchError
 from kestrel.launcher.restoring.comparison import Comparison, compare_after_swap
+from kestrel.model.errors import ServiceUnavailable
 from kestrel.model.settings import DELETION_DOUBT, Doubt
 from kestrel.storage.tokens import new_signing_key
 
@@ -25,20 +27,27 @@ _RENUMBERED = "The catalogue comes from another server, so the cursors of its fe
 
 async def prepare(url: str) -> list[str]:
     """Does nothing to a server that Kestrel runs. Returns what the operator should know."""
-
-    async def watch(tx: Tx) -> None:
-        # This machine has seen it watched, so it may be a backup from before that.
-        if await in_place.watch(tx) and own_server.recorded() and await tx.value(founding.FOUNDED):
-            await settings.change(tx, {DELETION_DOUBT.key: Doubt.UNKNOWN})
-
     if await founding.is_run_by_kestrel(url):
         return []
     await migrate_unless_in_use(url)
     with mending.opened(url) as db:
-        await db.run(watch)
+        await db.run(_watch)
         notes = [_RENUMBERED] if await _renumber_if_ahead(db) else []
         await db.refresh_grid()
         return [*notes, f"Deletion is paused. {doubt.advice}"] if (doubt := db.grid[DELETION_DOUBT]) else notes
+
+
+async def compare(url: str) -> None:
+    """With this machine's record, as each new connection does. So a cell that has gone back is closed from now on."""
+    with suppress(ServiceUnavailable), mending.opened(url) as db:
+        await db.refresh_grid()
+
+
+async def _watch(tx: Tx) -> None:
+    """One that was not watched may be a backup from before that. Only a folder that never saw it watched says no."""
+    possible = own_server.recorded() or not own_server.has_folder()
+    if await in_place.watch(tx) and possible and await tx.value(founding.FOUNDED):
+        await settings.change(tx, {DELETION_DOUBT.key: Doubt.UNKNOWN})
 
 
 async def _renumber_if_ahead(db: Database) -> bool:
@@ -67,6 +76,8 @@ async def restore_in_place(url: str, directory: Directory, *, trusted: bool) -> 
 
     await migrate(url)
     with mending.opened(url) as db:
+        if not await founding.is_run_by_kestrel(url):
+            await db.run(_watch)
         await _renumber_if_ahead(db)
         notes = await db.run(work, long=True)
     directory.root.mkdir(parents=True, exist_ok=True)

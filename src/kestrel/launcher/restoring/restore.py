@@ -11,6 +11,7 @@ from urllib.parse import unquote, urlsplit
 import asyncpg
 
 from kestrel.catalogue.admin import draining
+from kestrel.catalogue.db import acknowledged
 from kestrel.catalogue.db.connections import CONNECTION_ERRORS
 from kestrel.catalogue.db.database import Database, Work
 from kestrel.catalogue.db.migrate import migrate
@@ -180,6 +181,7 @@ async def _take_over(
         await feed.restart(tx, last_event)
         notes = await in_grid(tx) + await past.hand_on(tx)
         await origins.begin(tx)
+        await tx.execute(acknowledged.BEGIN_LINE)
         if not plan.groups(directory)[directory.cell].admin_url:
             await in_place.watch(tx)
         await cells.close(tx)

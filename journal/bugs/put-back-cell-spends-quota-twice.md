@@ -1,0 +1,13 @@
+# A cell on an old disk spent quota twice
+
+**Found by** a model that tested release 0.6.
+
+**How it showed.** It had again the allowance that it had given to another cell, so an account uploaded past its limit.
+
+**Cause.** Only cell 0 and the directory cells were vouched for, and only for names, paths and the grid.
+
+**Fix.** Every lone cell is compared with [the commits that it acknowledged](../acknowledged-commits.md), its branches of crossings included. One that lacks any is closed until it is restored, and the mending does the rest.
+
+**Cost.** Such a cell is away until the operator restores it. It is not noticed if every folder that knew goes back too.
+
+**Test.** `tests/launcher/test_old_disks.py`
