@@ -8,6 +8,6 @@
 
 **Fix.** A restore from such a backup records its `tokens.issuer` as `deletion.former_api`. While a release up to 0.3 answers there, resuming, uploading and registering are refused.
 
-**Cost.** Up to 5 s for each such check. An old cluster whose API cannot be reached is not seen: to us it gives the same silence as one that has stopped.
+**Cost.** Up to 5 s for each such check. An old cluster whose API cannot be reached gives the same silence as one that has stopped. Until 0.7 that was taken for stopped. It now takes the operator's word, by emptying the setting.
 
 **Test.** `tests/audit/test_renewed_markers.py`, `test_no_claim_is_made_while_a_release_answers_that_would_not_heed_it`.

@@ -253,6 +253,10 @@ async def test_no_claim_is_made_while_a_release_answers_that_would_not_heed_it(r
             await require_no_deaf_predecessor(rig.db.grid)
         with pytest.raises(UnsupportedOperation, match="kestrel deletion resume"):
             await rig.set("deletion.paused", "false")
+    with pytest.raises(UnsupportedOperation, match="may still run"):
+        await require_no_deaf_predecessor(rig.db.grid)
+    await rig.set("deletion.former_api", "")
+    await rig.db.refresh_grid()
     await require_no_deaf_predecessor(rig.db.grid)
 
 

@@ -92,6 +92,8 @@ def test_its_backup_is_restored_into_a_new_cluster(released, start_cluster, tmp_
     for store in cluster.stores:
         shutil.copytree(released.dir.parent / "stores" / store, cluster.store_root(store), dirs_exist_ok=True)
     cluster.cli("restore", released.dir.parent / "backup", "--yes", "--trust-backup")
+    if released.commit in RELEASES[:3]:  # It heeds no claim, so the operator must say that it has stopped.
+        cluster.cli("settings", "set", "deletion.former_api=")
     assert_whole(cluster, released.contents)
     assert_work_goes_on(cluster, released.contents, tmp_path)
 

@@ -111,8 +111,10 @@ class Unfinished:
         cluster.check()
 
 
-def restore(cluster, backup):
+def restore(cluster, backup, *, deaf_one_has_stopped=False):
     cluster.cli("restore", backup, "--yes", "--trust-backup")
+    if deaf_one_has_stopped:
+        cluster.cli("settings", "set", "deletion.former_api=")
     deadline = time.monotonic() + 120
     while (resumed := cluster.cli("deletion", "resume", check=False)).returncode:
         assert time.monotonic() < deadline, resumed.stderr
@@ -137,7 +139,7 @@ def test_after_its_dump_is_restored_into_a_new_cluster(commit, start_cluster, tm
         cluster = start_cluster(SETTINGS, grid=GRID)
         for store in cluster.stores:
             shutil.copytree(old.directory.store_root(store), cluster.store_root(store), dirs_exist_ok=True)
-    restore(cluster, tmp_path / "backup")
+    restore(cluster, tmp_path / "backup", deaf_one_has_stopped=commit in RELEASES[:3])
     work.assert_finished_by(cluster)
 
 

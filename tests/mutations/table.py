@@ -2628,6 +2628,12 @@ MUTATIONS = {
         "",
         "launcher/test_own_server.py::test_a_backup_from_before_the_watch_is_doubted_and_watched",
     ),
+    "silent-predecessor-counts-as-stopped": Mutation(
+        "runner/notices.py",
+        "if not (url := grid[FORMER_API]):",
+        'if not (url := grid[FORMER_API]) or not await _ask(url, "/ping"):',
+        "audit/test_renewed_markers.py::test_no_claim_is_made_while_a_release_answers_that_would_not_heed_it",
+    ),
     "restore-trusts-a-doubted-catalogue": Mutation(
         "launcher/restoring/past.py",
         "bool(await attempt(live, in_place.may_have_gone_back))",

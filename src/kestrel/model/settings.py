@@ -310,7 +310,7 @@ FORMER_API = _define(
     care.MENDED,
     "",
     str,
-    "After a restore from version 0.3 or earlier, that cluster's URL. While it answers, this one claims no store.",
+    "After a restore from version 0.3 or earlier, that cluster's URL. This one claims no store until it is gone.",
 )
 PREDECESSOR = _define(
     "deletion.predecessor",

@@ -86,9 +86,15 @@ async def require_no_trial(db: Database) -> None:
 
 
 async def require_no_deaf_predecessor(grid: Grid) -> None:
-    answer = await _ask(url, "/ping") if (url := grid[FORMER_API]) else None
-    version = answer.version if answer else ""
-    if version.startswith(_DEAF_VERSIONS):
+    """One that cannot be reached is as silent as one that has stopped, so that takes the operator's word."""
+    if not (url := grid[FORMER_API]):
+        return
+    if not (answer := await _ask(url, "/ping")):
+        raise UnsupportedOperation(
+            f"The cluster that the backup came from does not answer at {url}, but may still run, and its version heeds "
+            f"no claim on the stores. Once it is stopped for good, say so: kestrel settings set {FORMER_API.key}="
+        )
+    if (version := answer.version).startswith(_DEAF_VERSIONS):
         raise UnsupportedOperation(
             f"The cluster that the backup came from still answers at {url}. Its version, {version}, heeds no claim "
             "on the stores, and would delete what this one keeps. Stop it for good on all its machines, and try again."
