@@ -3,18 +3,19 @@
 import asyncio
 import re
 import time
-from collections.abc import AsyncGenerator, Callable, Collection, Hashable
-from contextlib import aclosing, suppress
-from dataclasses import replace
+from collections.abc import AsyncGenerator, Callable, Collection, Hashable, Iterator
+from contextlib import aclosing, contextmanager, suppress
 from functools import partial
 from typing import Any, TypeVar
-from uuid import UUID
+from uuid import UUID, uuid5
+
+import msgspec
 
 from kestrel.api import dates
 from kestrel.api.access.authentication import Authenticator, SignIn
 from kestrel.api.gate.intake import Intake
 from kestrel.api.gate.lines import Place
-from kestrel.api.gate.outages import from_stock_client, may_try_standby
+from kestrel.api.gate.outages import may_try_standby
 from kestrel.api.gate.silences import Silences
 from kestrel.api.gate.turns import Turn, Turns
 from kestrel.api.table import Route, Who
@@ -27,6 +28,7 @@ from kestrel.catalogue.lifecycle import spread_collections
 from kestrel.catalogue.names.dids import Author
 from kestrel.model.accounts import Caller
 from kestrel.model.cells import home_of
+from kestrel.model.directory import draw_id, key_of_text
 from kestrel.model.errors import Conflict, InvalidObject, ServiceUnavailable
 from kestrel.model.grid import Grid
 from kestrel.model.stores import Store
@@ -73,20 +75,30 @@ class Call:
     tried_to_write: frozenset[int] = frozenset()  # In these cells.
     committed: frozenset[int] = frozenset()
     refused_early = False  # Some item was, before its cell was known.
+    _ended = False  # Its last write has committed.
 
     def __init__(self, context: Context, shared: dict[Any, Any], request: Request, route: Route) -> None:
         self.context, self.request, self.route = context, request, route
         self.read_at = self._confirmed_at = time.monotonic()
-        self._shared = shared
+        self._shared, self._whole = shared, route.whole
         self.begun: dict[object, Any] = {}  # What a list has begun for it, by who would otherwise begin it.
         self.unbounded = route.unbounded  # Or it names very much, or its work has turned out lengthy.
 
     def act_as(self, sign_in: SignIn) -> None:
         self.signed_in, self.caller, self.party = sign_in, sign_in.caller, sign_in.caller.id
 
-    def work_in_steps(self) -> None:
-        """For a call that asks for more than its route usually does. Call it before the first write."""
-        self.route = replace(self.route, whole=False)
+    @contextmanager
+    def leading_up(self) -> Iterator[None]:
+        """For writes that come before the one which ends the call. A repeat does them again until that is done."""
+        before, self._whole = self._whole, False
+        try:
+            yield
+        finally:
+            self._whole = before
+
+    def note_commit(self, cell: int) -> None:
+        self.committed |= {cell}
+        self._ended = self._whole
 
     def stand_aside(self, *, timed: bool = True) -> None:
         """Gives up its place in line for good. Call it before waiting for a store, whose slowness is no overload."""
@@ -142,14 +154,14 @@ class Call:
             return self._try_by_proxy()
         if not (match := _TRY.fullmatch(header.decode("latin-1"))):
             raise InvalidObject("X-Kestrel-Try is 32 hexadecimal digits, a slash and the number of the try.")
-        return tries.Try(UUID(match[1]), int(match[2]), self.route.whole)
+        return tries.Try(UUID(match[1]), int(match[2]), self._whole)
 
     def _try_by_proxy(self) -> tries.Try | None:
-        """A proxy sends the same bytes again, so each may be a repeat. Rucio's client is known by other signs."""
-        if not (header := self.request.headers.get(b"x-kestrel-call")) or from_stock_client(self.request):
+        """A proxy sends the same bytes again, so each may be a repeat."""
+        if not (header := self.request.headers.get(b"x-kestrel-call")):
             return None
         try:
-            return tries.Try(UUID(header.decode("latin-1")), 1, self.route.whole)
+            return tries.Try(UUID(header.decode("latin-1")), 1, self._whole)
         except ValueError:
             raise InvalidObject("X-Kestrel-Call is a UUID.") from None
 
@@ -206,7 +218,7 @@ class Call:
         """
         this_try, at = self.numbered_try, at and await self.reach(at)
         self.tried_to_write |= {at}
-        assert not (self.committed and self.route.whole), "a route that writes twice must be declared `in_steps`"
+        assert not self._ended, "all but the last write of a call are `leading_up`, unless its route `repeats`"
         await self.confirm_access()
 
         async def unless_replaced(tx: Tx) -> T:
@@ -216,25 +228,42 @@ class Call:
             if this_try:
                 if try_last:
                     await tries.enter(tx, this_try)
-                tries.finish(tx, [this_try])
+                tries.finish(tx, [this_try], self._kept(result))
             await require_awaited(tx, [self])
             return result
 
         db = self.context.db.cell(at)
         result = await db.run(unless_replaced, actor=self.caller.person, long=long, stretch=self.stretch)
-        self.committed |= {at}
+        self.note_commit(at)
         return result
 
-    async def write_once(self, work: Work[T], *, at: int = 0, long: bool = False) -> T:
-        return await self.write(self.once(work), at=at, long=long)
-
-    def once(self, work: Work[T]) -> Work[T]:
-        """For work that gives the route's answer. A repeat gets that again, and so undoes nobody's later change."""
-
-        async def kept(tx: Tx) -> T:
-            return dates.of_cell(await tries.once(self.numbered_try, self.route.reply, work)(tx), tx.grid.cell)
-
+    def _kept(self, result: object) -> bytes | None:
+        """What the call's repeats are to be answered."""
+        if not self._whole or self.route.reply is type(None):
+            return None
+        kept = msgspec.json.encode(self.route.answer(result) if self.route.answer else result)
+        msgspec.json.decode(kept, type=self.route.reply)  # A write that gives something else must fail at once.
         return kept
+
+    def first_answer(self, done: tries.DoneBefore) -> Any:
+        if self.route.reply is type(None):
+            return None
+        try:
+            return dates.of_cell(msgspec.json.decode(done.answer or b"", type=self.route.reply), done.cell)
+        except msgspec.DecodeError:
+            raise Conflict("A call with this id has been carried out, and its answer is not this route's.") from None
+
+    async def step(self, name: object, answer_type: object, work: Work[T], *, at: int = 0) -> T:
+        """One of several writes. A repeat gets the first answer of the step whose `name` is spelt the same."""
+        return dates.of_cell(await self.write(self.as_step(name, answer_type, work), at=at), at)
+
+    def as_step(self, name: object, answer_type: object, work: Work[T]) -> Work[T]:
+        return tries.step(self.numbered_try, -1 - abs(key_of_text(str(name))) // 2, answer_type, work)
+
+    def id_for(self, *what: object) -> UUID:
+        """For something that the call makes. All its tries get the same."""
+        this_try = self.numbered_try
+        return uuid5(this_try.call, repr((self.caller.id, *what))) if this_try else draw_id()
 
     async def change(self, subject: int, work: Work[T], *, long: bool = False) -> T:
         """Like `write`, at the home of the DID with that id. It returns once each of its parts has the change."""

@@ -12,11 +12,18 @@ from typing import Any, TypeVar, get_type_hints
 import msgspec
 
 from kestrel.api import routes
+from kestrel.net.server import Response
 
 Handler = TypeVar("Handler", bound=Callable[..., Any])
 Adds = Callable[[Any], int]  # From a body, the files' worth of work that it gives to the daemons.
 CellOf = Callable[..., Awaitable[int]]  # From the arguments of a handler.
 FILES_A_RULE = 10  # A rule's size is not known yet. A large one is bulk work, which gives way by itself.
+
+# Why a route's `repeats` do no harm.
+EACH_FILE_ONCE = "It attaches a file, or calls off its erasure, only if no earlier try has dealt with that file."
+ONLY_CHECKS = "It only has Kestrel look at a store, and what is found there decides."
+IN_STEPS = "Each of its steps keeps its own answer."
+HAS_SECRET = "Its answer is a new token, which must not be kept. The caller's right to it is judged anew."
 
 
 def nothing(body: object) -> int:
@@ -51,10 +58,11 @@ class Route:
     adds: Adds | None
     hashes: bool
     unbounded: bool
-    whole: bool  # One transaction does it and it answers with no body, so a repeat need not do it again.
+    whole: bool  # Its last transaction notes that the call is done, so a repeat only gets the first answer.
     cell: CellOf | None = None
     finishes: bool = False
     looks_up: bool = False
+    answer: Callable[[Any], object] | None = None
 
     @property
     def writes(self) -> bool:
@@ -83,7 +91,8 @@ def route(
     adds: Adds | None = None,
     hashes: bool = False,
     unbounded: bool = False,
-    in_steps: bool = False,
+    repeats: str = "",
+    answer: Callable[[Any], object] | None = None,
     raw: bool = False,
     cell: CellOf | None = None,
     finishes: bool = False,
@@ -95,8 +104,11 @@ def route(
     JSON value a line. `reply` describes the answer of a handler that builds its own response.
 
     Two costs cannot be seen from outside, so they are declared for `admission`: the work that a call `adds`, and
-    whether it `hashes` a password. A handler that returns None must write only once, and as its last step, unless it
-    is declared to work `in_steps`. One with no `body` is sent none, unless it reads the `raw` bytes itself.
+    whether it `hashes` a password. One with no `body` is sent none, unless it reads the `raw` bytes itself.
+
+    A numbered call acts once. So a handler writes once, but for what is `leading_up` to that, and the write gives R, or
+    what `answer` makes R of. That is kept for the call's repeats. A route that cannot do so, or whose answer has a
+    secret, says in `repeats` why these do no harm.
 
     A route is `unbounded` if a small call can ask for more than the catalogue can do in time. Only those, and calls
     with large bodies, are ever told to ask for less.
@@ -111,6 +123,9 @@ def route(
         if (method, path) in _ROUTES:
             raise ValueError(f"{method} {path} is declared twice.")
         hints = get_type_hints(handler, include_extras=True)
+        whole = method != "GET" and not repeats
+        if whole and hints["return"] is not type(None) and who in (Who.OWNER, Who.ADMIN):
+            _require_keepable(f"{method} {path}", handler, hints["return"])
         parameters = {name: hints[name] for part in path.split("/") if (name := part.strip("{}")) != part}
         _ROUTES[method, path] = Route(
             method,
@@ -129,14 +144,20 @@ def route(
             None if adds is nothing else adds,
             hashes,
             unbounded,
-            method != "GET" and hints["return"] is type(None) and not in_steps,
+            whole,
             cell,
             finishes,
             looks_up,
+            answer,
         )
         return handler
 
     return add
+
+
+def _require_keepable(label: str, handler: Callable[..., Any], reply: Any) -> None:
+    if inspect.isasyncgenfunction(handler) or reply is Response:
+        raise ValueError(f"The answer of {label} cannot be kept, so it must say why its `repeats` do no harm.")
 
 
 @cache

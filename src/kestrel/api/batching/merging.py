@@ -127,7 +127,7 @@ class Merged(Generic[Item, Result]):
 
         def succeeded(call: Call, body: Body, result: Result) -> None:
             if self._writes:
-                call.committed |= {at}
+                call.note_commit(at)
             step(call, body, result)
 
         call.begun[self] = item, at, (future := asyncio.ensure_future(self._join(call, item, at)))
@@ -136,6 +136,7 @@ class Merged(Generic[Item, Result]):
     def _join(self, call: Call, item: Item, at: int) -> Awaitable[Result]:
         if not self._writes:
             return self._read(call, at, item)
+        assert not call.route.whole or call.route.reply is type(None), "a merged write keeps no answer"
         call.tried_to_write |= {at}
         return call.shared(self._writer, at)((item, call, call.numbered_try))
 
@@ -152,7 +153,7 @@ class Merged(Generic[Item, Result]):
         try:
             result = await (begun or self._join(call, item, at))
             if self._writes:
-                call.committed |= {at}
+                call.note_commit(at)
             return result
         except Lengthy:
             call.unbounded = True

@@ -73,6 +73,6 @@ async def repeats_uploads_attachment(call: Call, dataset: Did, members: list[Did
             if name in found and dataset in found
         }
 
-    if len(members) != 1 or call.numbered_try:
+    if len(members) != 1 or b"x-kestrel-try" in call.request.headers:
         return False
     return any((await homes.read(call.context.db, members, look)).values())

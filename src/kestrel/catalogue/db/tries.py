@@ -19,14 +19,16 @@ from kestrel.model.errors import Conflict, KestrelError
 
 ENTER = """
     INSERT INTO tries AS t (call, number) SELECT * FROM unnest($1::uuid[], $2::int[])
-    ON CONFLICT (call) DO UPDATE SET number = greatest(t.number, excluded.number) RETURNING call, number, done"""
+    ON CONFLICT (call) DO UPDATE SET number = greatest(t.number, excluded.number)
+    RETURNING call, number, done, answer"""
 FINISH = "UPDATE tries SET done = true WHERE call = ANY($1::uuid[])"
 PART = "SELECT answer FROM try_parts WHERE call = $1 AND part = $2"
-PARTS = "SELECT answer FROM try_parts WHERE call = $1 ORDER BY part"
+PARTS = "SELECT answer FROM try_parts WHERE call = $1 AND part >= 0 ORDER BY part"
 KEEP_PART = """
-    INSERT INTO try_parts SELECT $1, coalesce($3, max(part) + 1, 0), $2 FROM try_parts WHERE call = $1"""
-ANSWER = "SELECT answer FROM tries WHERE call = $1"
-KEEP_ANSWER = "UPDATE tries SET answer = $2 WHERE call = $1"
+    INSERT INTO try_parts SELECT $1, coalesce($3, max(part) + 1, 0), $2 FROM try_parts WHERE call = $1 AND part >= 0"""
+KEEP_ANSWER = """
+    UPDATE tries SET answer = kept.answer FROM unnest($1::uuid[], $2::bytea[]) kept (call, answer)
+    WHERE tries.call = kept.call"""
 ANY_REPEATED = "SELECT EXISTS (SELECT FROM tries WHERE call = ANY($1::uuid[]) AND number > 0)"
 FILES = "SELECT call, unnest(files) FROM try_files WHERE call = ANY($1::uuid[])"
 KEEP_FILES = """
@@ -44,7 +46,7 @@ REPLACED = "A later try of this call has been answered. Nothing was changed."
 class Try(NamedTuple):
     call: UUID
     number: int
-    whole: bool = False  # One transaction does all that the call asks for, and its answer has no body.
+    whole: bool = False  # Its transaction does all that is left of the call, which is then done.
 
     @property
     def subject(self) -> int:
@@ -55,39 +57,42 @@ class Try(NamedTuple):
 class DoneBefore(KestrelError):
     """It is no refusal. An earlier try has done the work, so this one has only to say so."""
 
+    def __init__(self, answer: bytes | None, cell: int) -> None:
+        super().__init__("An earlier try of this call has been carried out.")
+        self.answer, self.cell = answer, cell
+
 
 async def enter(tx: Tx, *these: Try) -> None:
     """Call it first in a transaction. Tries of one call then take turns, on its row."""
     latest = dict(sorted((this.call, this.number) for this in these))
-    rows = {call: (number, done) for call, number, done in await tx.for_all(ENTER, latest.items())}
+    rows = {call: rest for call, *rest in await tx.for_all(ENTER, latest.items())}
     for this in these:
-        number, done = rows[this.call]
+        number, done, answer = rows[this.call]
         if number > this.number:
             raise Conflict(REPLACED)
-        if done:
-            raise DoneBefore("An earlier try of this call has been carried out.")
+        if done or (answer and this.whole):
+            raise DoneBefore(answer, tx.grid.cell)
 
 
-def finish(tx: Tx, these: Collection[Try]) -> None:
-    """For tries that have been entered, and whose work has succeeded."""
+def finish(tx: Tx, these: Collection[Try], answer: bytes | None = None) -> None:
+    """For tries that have been entered, and whose work has succeeded. The `answer` must have no secret."""
     if tx.crossing:
         tx.crossing.subjects.update(this.subject for this in these)
-    tx.defer(FINISH, ((this.call,) for this in these if this.whole))
+    if answer:
+        tx.defer(KEEP_ANSWER, ((this.call, answer) for this in these if this.whole))
+    else:
+        tx.defer(FINISH, ((this.call,) for this in these if this.whole))
 
 
-def once(this: Try | None, answer_type: object, work: Work[T], *, part: int | None = None) -> Work[T]:
-    """Work for an entered try, whose repeats only give its answer again. That must have no secret.
-
-    A call that works in pages names each as a `part`.
-    """
+def step(this: Try | None, part: int, answer_type: object, work: Work[T]) -> Work[T]:
+    """One `part` of an entered try, whose repeats only give its answer again. That must have no secret."""
 
     async def unless_done(tx: Tx) -> T:
         assert this
-        read, keep, key = (ANSWER, KEEP_ANSWER, ()) if part is None else (PART, KEEP_PART, (part,))
-        if (kept := await tx.value(read, this.call, *key)) is not None:
+        if (kept := await tx.value(PART, this.call, part)) is not None:
             return cast("T", msgspec.json.decode(kept, type=answer_type))
         answer = await work(tx)
-        await tx.execute(keep, this.call, msgspec.json.encode(answer), *key)
+        await tx.execute(KEEP_PART, this.call, msgspec.json.encode(answer), part)
         return answer
 
     return unless_done if this else work
@@ -100,7 +105,10 @@ async def note_part(tx: Tx, this: Try | None, answer: object) -> None:
 
 
 async def parts(tx: Tx, this: Try | None, answer_type: type[T]) -> list[T]:
-    """All that the call's tries have noted. Enter this one first, so that no earlier one adds to them."""
+    """All that the call's tries have noted, but for steps with negative numbers.
+
+    Enter this try first, so that no earlier one adds to them.
+    """
     return [msgspec.json.decode(kept, type=answer_type) for kept in await tx.column(PARTS, this.call)] if this else []
 
 

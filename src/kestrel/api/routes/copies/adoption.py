@@ -12,7 +12,7 @@ from kestrel.api.batching.merging import attempt
 from kestrel.api.call import Call
 from kestrel.api.replies import Failure
 from kestrel.api.routes.copies.uploads import Md5, Size
-from kestrel.api.table import Input, Who, route
+from kestrel.api.table import EACH_FILE_ONCE, Input, Who, route
 from kestrel.api.uploads.registering import registrar_at
 from kestrel.catalogue.audit import findings
 from kestrel.catalogue.copies.files import MOST_HELD
@@ -61,7 +61,7 @@ class Unlisted(msgspec.Struct):
     adler32: str
 
 
-@route("POST", "/v1/registrations", Who.OWNER, adds=lambda body: len(body.files))
+@route("POST", "/v1/registrations", Who.OWNER, adds=lambda body: len(body.files), repeats=EACH_FILE_ONCE)
 async def register_existing(call: Call, body: Adoption) -> list[Adopted]:
     """Checks each file's size and checksum at the store, and lists it only then. A repeat does no harm."""
     store, author = await call.store(body.store), call.author

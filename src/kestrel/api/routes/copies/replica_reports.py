@@ -16,8 +16,7 @@ from kestrel.api.inputs import MANY
 from kestrel.api.reads.urls import replica_at
 from kestrel.api.replies import Failure
 from kestrel.api.rucio_forms import Named, rucio_date
-from kestrel.api.table import Input, Who, nothing, route
-from kestrel.catalogue.db import tries
+from kestrel.api.table import ONLY_CHECKS, Input, Who, nothing, route
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.lifecycle import reports
 from kestrel.catalogue.lifecycle.reports import Report
@@ -134,7 +133,7 @@ def _refused(named: Sequence[str | NamedReplica], outcomes: Sequence[KestrelErro
     return refused
 
 
-@route("POST", "/v1/suspects", Who.USER)
+@route("POST", "/v1/suspects", Who.USER, repeats=ONLY_CHECKS)
 async def report_suspects(call: Call, body: Suspects) -> list[Noted]:
     """Kestrel reads each replica at its store, and believes only that."""
 
@@ -148,7 +147,7 @@ async def report_suspects(call: Call, body: Suspects) -> list[Noted]:
     ]
 
 
-@route("POST", "/replicas/suspicious", Who.USER, status=201)
+@route("POST", "/replicas/suspicious", Who.USER, status=201, repeats=ONLY_CHECKS)
 async def report_suspect_urls(call: Call, body: Pfns) -> Refused:
     return _refused(body.pfns, await _suspect(call, await _reports(call, body.pfns, body.reason)))
 
@@ -176,13 +175,17 @@ async def declare_bad(call: Call, body: BadReplicas) -> Refused:
         return _refused(body.replicas, [one if isinstance(one, KestrelError) else next(outcomes) for one in found])
 
     # Its tries meet in cell 0, since a repeat may find other URLs listed.
-    return await call.write(tries.once(call.numbered_try, Refused, work))
+    return await call.write(work)
 
 
-@route("POST", "/replicas/bad/dids", Who.OWNER, status=201, adds=nothing)
+def _in_one_list(refused: Refused) -> list[str]:
+    return [line for lines in refused.values() for line in lines]
+
+
+@route("POST", "/replicas/bad/dids", Who.OWNER, status=201, adds=nothing, answer=_in_one_list)
 async def declare_bad_at_store(call: Call, body: FilesAtStore) -> list[str]:
     named: list[str | NamedReplica] = [NamedReplica(one.scope, one.name, body.rse) for one in body.dids]
-    return (await declare_bad(call, BadReplicas(named, body.reason))).get(body.rse, [])
+    return _in_one_list(await declare_bad(call, BadReplicas(named, body.reason)))
 
 
 @route("POST", "/replicas/bad/pfns", Who.OWNER, status=201, adds=nothing)

@@ -63,7 +63,13 @@ async def list_unregistered_writes(call: Call, query: Writer) -> AsyncIterator[l
         yield some
 
 
-@route("POST", "/v1/unregistered/delete", Who.OWNER, adds=nothing, in_steps=True)
+@route(
+    "POST",
+    "/v1/unregistered/delete",
+    Who.OWNER,
+    adds=nothing,
+    repeats="A path is given out once, and its deletion has no undo.",
+)
 async def delete_unregistered_writes(call: Call, body: Unwanted) -> None:
     """There is no undo. A path that is not among the account's unregistered writes is passed over."""
     account, cells = await _own_account(call, body.account), {}

@@ -81,12 +81,12 @@ async def set_activity(call: Call, body: ActivityChange) -> Changed:
         raise InvalidObject("Give a weight or accounts, or say whether the activity is paused.")
     unused = body.paused is not None and body.weight is None and await _is_unused(call, body.name, body.paused)
 
-    async def change(tx: Tx) -> None:
+    async def change(tx: Tx) -> Changed:
         await accounts.require(tx, body.accounts or [])
         await settings.change_activity(tx, body.name, body.weight, body.paused, body.accounts)
+        return Changed(unused)
 
-    await call.change_grid(change)
-    return Changed(unused)
+    return await call.change_grid(change)
 
 
 async def _is_unused(call: Call, name: str, pausing: bool) -> bool:

@@ -51,8 +51,11 @@ async def apply_grid_file(call: Call, body: Applying) -> list[Difference]:
             )
         return found
 
-    found = await call.change_grid(call.once(work), long=True)
-    notes = await call.read(lambda tx: apply.data_concerned(tx, grid)) if body.dry_run and found else []
+    if not body.dry_run:
+        return await call.change_grid(work, long=True)
+    with call.leading_up():
+        found = await call.change_grid(work, long=True)
+    notes = await call.read(lambda tx: apply.data_concerned(tx, grid)) if found else []
     return found + [Difference(*note) for note in notes]
 
 

@@ -9,6 +9,7 @@ from uuid import UUID
 import msgspec
 from msgspec import Meta
 
+from kestrel.api import dates
 from kestrel.api.call import Call
 from kestrel.api.cells import name_cells
 from kestrel.api.replies import Failure
@@ -110,7 +111,7 @@ async def write_off(call: Call, body: WritingOff) -> list[WrittenOff]:
         outcomes = zip(body.dids, errors, strict=True)
         return [WrittenOff(did, Failure.of(error) if error else None) for did, error in outcomes]
 
-    return await name_cells.write(call, names, call.once(work))
+    return await name_cells.write(call, names, work)
 
 
 @route("POST", "/v1/audit/{store}/approve", Who.ADMIN)
@@ -154,4 +155,5 @@ async def declare_lost(call: Call, store: str, body: Declaring) -> Declaration:
         copies = [SoleCopy(str(file.did), owners[file.owner], file.bytes) for file in sole]
         return Declaration(len(gone), sum(file.bytes for file in gone), copies, unknown, following, before)
 
-    return await call.write_once(work, at=home_of((body.after or 0) + 1))
+    at = home_of((body.after or 0) + 1)
+    return dates.of_cell(await call.write(work, at=at), at)

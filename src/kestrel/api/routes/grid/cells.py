@@ -23,4 +23,4 @@ async def change_cell(call: Call, name: str, body: CellChange) -> None:
         raise NotFound(f"There is no cell {name!r}. See: kestrel cell list")
     if body.births:
         await opening.require_daemons(call.context.db, await call.reach(int(name)))
-    await call.change_grid(call.once(partial(opening.set_births, cell=int(name), births=body.births)))
+    await call.change_grid(partial(opening.set_births, cell=int(name), births=body.births))

@@ -9,6 +9,7 @@ from kestrel.api.call import Call
 from kestrel.api.inputs import read_body
 from kestrel.api.table import Input, Who, route
 from kestrel.catalogue.audit import dumps, findings
+from kestrel.catalogue.db.transaction import Tx
 from kestrel.model.audit import LARGEST_PART, Dump
 
 Id = Annotated[int, Meta(ge=0, le=2**62)]
@@ -29,8 +30,11 @@ class Ending(Input):
 @route("POST", "/v1/dumps", Who.ADMIN, status=201)
 async def begin_dump(call: Call, body: NewDump) -> Dump:
     store = await call.store(body.store)
-    id_ = await call.write(lambda tx: dumps.begin(tx, store.id, body.name, body.taken_at, body.prefix))
-    return await get_dump(call, id_)
+
+    async def work(tx: Tx) -> Dump:
+        return await dumps.get(tx, await dumps.begin(tx, store.id, body.name, body.taken_at, body.prefix))
+
+    return await call.write(work)
 
 
 @route("PUT", "/v1/dumps/{dump}/parts/{number}", Who.ADMIN, raw=True)

@@ -142,12 +142,15 @@ async def import_collections(
     names = [did for did in parsed if isinstance(did, Did)]
     valid = [one for one, did in zip(body, parsed, strict=True) if isinstance(did, Did)]
     cells = await name_cells.claim(call, list(map(Birth, names)))
-    work = partial(homes.each, items=valid, name_of=lambda one: parse_did(one.did), work=create_each)
-    made = iter(await name_cells.write(call, names, work))
-    return [
-        next(made) if isinstance(did, Did) else Adopted(one.did, False, Failure.of(did))
-        for one, did in zip(body, parsed, strict=True)
-    ]
+
+    async def work(tx: Tx) -> list[Adopted]:
+        made = iter(await homes.each(tx, valid, lambda one: parse_did(one.did), create_each))
+        return [
+            next(made) if isinstance(did, Did) else Adopted(one.did, False, Failure.of(did))
+            for one, did in zip(body, parsed, strict=True)
+        ]
+
+    return await name_cells.write(call, names, work)
 
 
 class Described(Input):

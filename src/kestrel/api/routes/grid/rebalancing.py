@@ -9,7 +9,7 @@ from typing import Annotated
 import msgspec
 
 from kestrel.api.call import Call
-from kestrel.api.table import Input, Who, route
+from kestrel.api.table import IN_STEPS, Input, Who, route
 from kestrel.catalogue.admin.rebalancing import choosing, reports, starting
 from kestrel.catalogue.admin.rebalancing.survey import Survey
 from kestrel.catalogue.db import tries
@@ -47,7 +47,7 @@ class RebalancePlan(msgspec.Struct):
     moves: list[Rehoming]
 
 
-@route("PUT", "/v1/stores/{name}/rebalance", Who.ADMIN, unbounded=True)
+@route("PUT", "/v1/stores/{name}/rebalance", Who.ADMIN, unbounded=True, repeats=IN_STEPS)
 async def rebalance(call: Call, name: str, body: Rebalancing) -> RebalancePlan:
     """Copies come before deletions. If less can move than is asked for, nothing does."""
     db, store = call.context.db, await call.store(name)

@@ -48,7 +48,7 @@ async def schedule_downtime(call: Call, name: str, body: Downtime) -> Downtime:
     async def work(tx: Tx) -> Downtime:
         return Downtime(*await stores.schedule_downtime(tx, name, body.start, body.end))
 
-    return await call.change_grid(call.once(work))
+    return await call.change_grid(work)
 
 
 @route("DELETE", "/v1/stores/{name}/downtime", Who.ADMIN)

@@ -5,7 +5,7 @@ from dataclasses import replace
 import msgspec
 
 from kestrel.api.call import Call
-from kestrel.api.table import Input, Who, route
+from kestrel.api.table import ONLY_CHECKS, Input, Who, route
 from kestrel.catalogue.grid import stores
 from kestrel.decisions.stores.store_habits import needs_trial
 from kestrel.model.errors import Conflict
@@ -25,7 +25,7 @@ class Outcome(msgspec.Struct):
     untried: str | None = None  # Why the step could not be tried. That is no failure.
 
 
-@route("POST", "/v1/stores/{rse}/test", Who.ADMIN)
+@route("POST", "/v1/stores/{rse}/test", Who.ADMIN, repeats=ONLY_CHECKS)
 async def try_store(call: Call, rse: str, body: Trial) -> list[Outcome]:
     """Writes, reads, copies and deletes a few small files in a folder of their own.
 

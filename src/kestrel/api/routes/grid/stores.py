@@ -197,7 +197,7 @@ async def change_rse(call: Call, rse: str, body: RseChange) -> None:
     await call.change_grid(work)
 
 
-@route("DELETE", "/rses/{rse}", Who.ADMIN, in_steps=True)
+@route("DELETE", "/rses/{rse}", Who.ADMIN, repeats="Its last step notes that the call is done.")
 async def remove_rse(call: Call, rse: str) -> None:
     """Refused while it has replicas, or a rule has chosen it."""
     await store_removal.remove(call.context.db, rse, lambda work: call.change_grid(work, long=True), call.numbered_try)

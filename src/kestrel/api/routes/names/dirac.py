@@ -17,6 +17,7 @@ from kestrel.api.routes.policy.rules import RucioRules, add_rucio_rules
 from kestrel.api.rucio_forms import Named
 from kestrel.api.rules.rule_forms import RucioRule
 from kestrel.api.table import FILES_A_RULE, Input, Who, route
+from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.names.dids import Entry
 from kestrel.model.errors import (
     DataIdentifierAlreadyExists,
@@ -62,10 +63,22 @@ def _lineage(lfn: str) -> list[Did]:
     Who.OWNER,
     status=201,
     adds=lambda body: (1 + FILES_A_RULE) * len(body.lfns),
-    in_steps=True,
 )
 async def add_logical_files(call: Call, body: LogicalFiles) -> None:
     """Registers each file, with a rule at its store, and makes its folders. A repeat finishes what a failure left."""
+    with call.leading_up():
+        await _meet_other_tries(call)
+        await _add(call, body)
+    await _meet_other_tries(call)
+
+
+async def _meet_other_tries(call: Call) -> None:
+    """In cell 0, since the steps of each may lie in any cells."""
+    if call.numbered_try:
+        await call.write(Tx.flush)
+
+
+async def _add(call: Call, body: LogicalFiles) -> None:
     lineages = [_lineage(file.lfn) for file in body.lfns]
     kinds = {line[1]: DidKind.DATASET for line in lineages}
     for folder in (folder for line in lineages for folder in line[2:]):

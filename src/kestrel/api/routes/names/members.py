@@ -70,9 +70,9 @@ async def register(call: Call, groups: Iterable[tuple[Did | None, str | None, li
     for entry in without_refusals(await ENTRIES.each(call, parents)) if parents else ():
         entry.check_author(call.author)
         collections.check_open(entry)
-    for store, files in by_store.items():
-        call.work_in_steps()
-        await add_replicas(call, Registration(store, files))
+    with call.leading_up():
+        for store, files in by_store.items():
+            await add_replicas(call, Registration(store, files))
 
 
 async def _to_register(call: Call, parent: Did | None, name: str, members: list[NewMember]) -> list[RucioFile]:

@@ -70,8 +70,11 @@ async def list_grants(call: Call) -> list[GrantUnder]:
 
 @route("PUT", "/v1/grants", Who.ADMIN)
 async def grant_registering(call: Call, body: GrantUnder) -> GrantUnder:
-    under = await call.change_grid(lambda tx: registrars.grant(tx, body.scope, body.account, body.store, body.under))
-    return msgspec.structs.replace(body, under=under)
+    async def work(tx: Tx) -> GrantUnder:
+        under = await registrars.grant(tx, body.scope, body.account, body.store, body.under)
+        return msgspec.structs.replace(body, under=under)
+
+    return await call.change_grid(work)
 
 
 @route("DELETE", "/v1/grants", Who.ADMIN)

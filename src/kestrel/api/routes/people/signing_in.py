@@ -12,7 +12,7 @@ from kestrel.api.access.passwords import check_password
 from kestrel.api.call import Call
 from kestrel.api.inputs import MOST_ITEMS
 from kestrel.api.rucio_forms import rucio_wall_date
-from kestrel.api.table import Input, Who, route
+from kestrel.api.table import HAS_SECRET, Input, Who, route
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.people import access, passwords
 from kestrel.model.accounts import is_x509
@@ -104,7 +104,7 @@ async def log_out(call: Call) -> None:
     await call.write(lambda tx: access.revoke(tx, token))
 
 
-@route("POST", "/v1/login/copy", Who.USER)
+@route("POST", "/v1/login/copy", Who.USER, repeats=HAS_SECRET)
 async def copy_sign_in(call: Call) -> Token:
     """A second token, as for a browser. Signing out with it leaves the caller's, and it ends when the caller's does."""
     parent = _own_token(call, "An OpenID Connect token cannot be copied. Use the token itself.")
@@ -130,7 +130,7 @@ async def change_password(call: Call, body: PasswordChange) -> None:
     await call.write(lambda tx: access.set_password(tx, username, password_hash, replacing=proved))
 
 
-@route("POST", "/v1/tokens", Who.ADMIN)
+@route("POST", "/v1/tokens", Who.ADMIN, repeats=HAS_SECRET)
 async def mint_tokens(call: Call, body: Minting) -> Minted:
     """A token for each of the accounts, for robots and load tests. They end if their minter loses the right to mint."""
     life = call.grid[API_TOKEN_LIFE] if body.lifetime is None else parse_duration(body.lifetime)

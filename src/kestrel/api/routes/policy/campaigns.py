@@ -10,7 +10,7 @@ import msgspec
 
 from kestrel.api.call import Call
 from kestrel.api.cells import name_cells
-from kestrel.api.table import Input, Who, route
+from kestrel.api.table import IN_STEPS, Input, Who, route
 from kestrel.catalogue.db.database import Database, T, Work
 from kestrel.catalogue.db.interleaving import interleaved
 from kestrel.catalogue.db.transaction import Tx
@@ -97,7 +97,7 @@ async def by_home(call: Call, names: list[Did]) -> list[tuple[int, list[Did]]]:
     return [(cell, own[start : start + size]) for cell, own in groups.items() for start in range(0, len(own), size)]
 
 
-@route("PUT", "/v1/campaigns/{name}", Who.ADMIN, unbounded=True)
+@route("PUT", "/v1/campaigns/{name}", Who.ADMIN, unbounded=True, repeats=IN_STEPS)
 async def add_to_campaign(call: Call, name: str, body: Additions) -> dict[str, Outcome]:
     """Gives these datasets a lifetime, and their owners and readers notice. The first call starts the campaign."""
     rules.check_lifetime(notice := parse_duration(body.notice))
@@ -105,14 +105,18 @@ async def add_to_campaign(call: Call, name: str, body: Additions) -> dict[str, O
         raise InvalidObject("A campaign gives some notice, such as 30d.")
     if any(one.undone for one in await _opened(call, name)):
         raise campaigns.was_undone(name)
-    add = partial(campaigns.add, name=name, reason=body.reason, notice=notice, author=call.author)
-    outcomes: dict[Did, Outcome] = {}
+
+    async def add(tx: Tx, names: list[Did]) -> dict[str, Outcome]:
+        added = await campaigns.add(tx, names=names, name=name, reason=body.reason, notice=notice, author=call.author)
+        return {str(did): outcome for did, outcome in added.items()}
+
+    outcomes: dict[str, Outcome] = {}
     for cell, own in await by_home(call, list(map(parse_did, body.dids))):
-        outcomes |= await call.write(partial(add, names=own), at=cell)
-    return {str(did): outcome for did, outcome in outcomes.items()}
+        outcomes |= await call.step(own, dict[str, Outcome], partial(add, names=own), at=cell)
+    return outcomes
 
 
-@route("DELETE", "/v1/campaigns/{name}", Who.ADMIN, unbounded=True)
+@route("DELETE", "/v1/campaigns/{name}", Who.ADMIN, unbounded=True, repeats="An undone campaign never starts again.")
 async def undo_campaign(call: Call, name: str) -> AsyncIterator[list[str]]:
     """The datasets that it spares, each page once it is committed. Repeat the call to finish one that was cut short."""
     campaigns.check_name(name)

@@ -10,7 +10,7 @@ from msgspec import Meta
 from kestrel.api import dates
 from kestrel.api.call import Call
 from kestrel.api.cells import rule_cells
-from kestrel.api.table import Input, Who, nothing, route
+from kestrel.api.table import IN_STEPS, Input, Who, nothing, route
 from kestrel.catalogue.db import tries
 from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.db.interleaving import interleaved
@@ -61,7 +61,7 @@ async def erase(call: Call, scope: str, name: str, query: Erasing) -> Erasure:
 async def undo_erasure(call: Call, scope: str, name: str) -> Undone:
     """The rules that the erasure ended are stated again, under their old ids."""
     work = partial(erasures.undo, did=Did(scope, name), author=call.author)
-    return await rule_cells.change(call, Did(scope, name), tries.once(call.numbered_try, Undone, work))
+    return await rule_cells.change(call, Did(scope, name), work)
 
 
 @route("GET", "/v1/erasures", Who.USER)
@@ -132,14 +132,14 @@ async def list_held_copies(call: Call, query: HeldFilter) -> AsyncIterator[list[
         yield found
 
 
-@route("POST", "/v1/held/erase", Who.OWNER, adds=nothing, unbounded=True)
+@route("POST", "/v1/held/erase", Who.OWNER, adds=nothing, unbounded=True, repeats=IN_STEPS)
 async def erase_held_copies(call: Call, body: HeldFilter) -> AsyncIterator[list[HeldFile]]:
     """Each page of the answer has been committed. Repeat the call to finish one that was cut short."""
     async for found in _changed(call, body, held.erase):
         yield found
 
 
-@route("POST", "/v1/held/undo", Who.OWNER, adds=nothing, unbounded=True)
+@route("POST", "/v1/held/undo", Who.OWNER, adds=nothing, unbounded=True, repeats=IN_STEPS)
 async def undo_erasure_of_held_copies(call: Call, body: HeldFilter) -> AsyncIterator[list[HeldFile]]:
     async for found in _changed(call, body, held.undo):
         yield found
@@ -153,7 +153,7 @@ async def _changed(
 
     async def page(at: int, after: int) -> HeldPage:
         """One that an earlier try has changed is only listed again, since that may have been taken back."""
-        work = tries.once(call.numbered_try, HeldPage, lambda tx: change(tx, selection, after, call.author), part=after)
+        work = tries.step(call.numbered_try, after, HeldPage, lambda tx: change(tx, selection, after, call.author))
         return dates.of_cell(await call.write(work, at=at), at)
 
     async for found in _pages(call, page):

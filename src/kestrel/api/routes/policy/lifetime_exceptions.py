@@ -6,7 +6,7 @@ from email.utils import parsedate_to_datetime
 from functools import partial
 from itertools import chain
 from typing import Annotated, Literal
-from uuid import UUID, uuid4
+from uuid import UUID
 
 import msgspec
 
@@ -14,13 +14,15 @@ from kestrel.api.call import Call
 from kestrel.api.routes.policy.campaigns import MOST_AT_ONCE, Absentees, Reason, by_home
 from kestrel.api.rucio_forms import Named, rucio_date, rucio_wall_date
 from kestrel.api.rules.rule_forms import payer
-from kestrel.api.table import Input, Who, nothing, route
+from kestrel.api.table import IN_STEPS, Input, Who, nothing, route
 from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.db.interleaving import interleaved
+from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.erasure import exceptions
 from kestrel.catalogue.erasure.exceptions import Asked, Plea, Verdict
 from kestrel.catalogue.policy import rules
 from kestrel.model.errors import InvalidObject, LifetimeExceptionNotFound, UnsupportedOperation
+from kestrel.model.names import Did
 from kestrel.model.timeline import WallTime
 from kestrel.net.clock import clock
 
@@ -82,17 +84,25 @@ def _end(text: str) -> WallTime:
     return date
 
 
-@route("POST", "/lifetime_exceptions", Who.OWNER, status=201, adds=nothing, unbounded=True)
+@route("POST", "/lifetime_exceptions", Who.OWNER, status=201, adds=nothing, unbounded=True, repeats=IN_STEPS)
 async def ask_for_exception(call: Call, body: NewException) -> Filed:
     """Anyone may ask to keep datasets that a campaign is to erase. Until it is approved, that holds nothing up."""
-    plea = Plea(uuid4(), await payer(call, body.account), body.pattern, body.comments, _end(body.expires_at))
+    plea = Plea(
+        call.id_for("exception"), await payer(call, body.account), body.pattern, body.comments, _end(body.expires_at)
+    )
+
+    async def ask(tx: Tx, names: list[Did]) -> list[tuple[Did, str, bool]]:
+        found = await exceptions.ask(tx, names, plea, call.caller.person)
+        return [(did, entry.kind.upper(), affected) for did, (entry, affected) in found.items()]
+
     filed = Filed({}, [], [])
     for cell, own in await by_home(call, [one.did for one in body.dids]):
-        found = await call.write(partial(exceptions.ask, names=own, plea=plea, person=call.caller.person), at=cell)
-        filed.unknown += [Subject(*did, "DATASET") for did in own if did not in found]
-        for did, (entry, affected) in found.items():
+        found = await call.step(own, list[tuple[Did, str, bool]], partial(ask, names=own), at=cell)
+        known = {did for did, _, _ in found}
+        filed.unknown += [Subject(*did, "DATASET") for did in own if did not in known]
+        for did, kind, affected in found:
             into = filed.exceptions.setdefault(plea.id.hex, []) if affected else filed.not_affected
-            into.append(Subject(*did, entry.kind.upper()))
+            into.append(Subject(*did, kind))
     return filed
 
 
@@ -128,7 +138,7 @@ async def show_exception(call: Call, exception_id: UUID) -> AsyncIterator[list[E
         yield page
 
 
-@route("PUT", "/lifetime_exceptions/{exception_id}", Who.ADMIN, status=201, in_steps=True, unbounded=True)
+@route("PUT", "/lifetime_exceptions/{exception_id}", Who.ADMIN, status=201, unbounded=True, repeats="A verdict stands.")
 async def decide_exception(call: Call, exception_id: UUID, body: Decision) -> None:
     """An approval moves the campaign's erasures to the exception's end. Repeat a call that was cut short."""
     verdict: Verdict = "APPROVED" if body.state[0] == "A" else "REJECTED"

@@ -10,8 +10,7 @@ from kestrel.api.inputs import refuse_options
 from kestrel.api.rucio_forms import rucio_date, rucio_id
 from kestrel.api.rules import rule_views
 from kestrel.api.rules.rule_views import RuleInfo
-from kestrel.api.table import Input, Who, route
-from kestrel.catalogue.db import tries
+from kestrel.api.table import IN_STEPS, Input, Who, route
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.people import accounts
 from kestrel.catalogue.policy import rule_search, subscriptions
@@ -75,7 +74,7 @@ class SubscriptionInfo(msgspec.Struct, kw_only=True):
     unused_keys: list[str]  # Metadata keys of the filter that no data has yet.
 
 
-@route("POST", "/subscriptions/{account}/{name}", Who.ADMIN, status=201, reply=str)
+@route("POST", "/subscriptions/{account}/{name}", Who.ADMIN, status=201, reply=str, repeats=IN_STEPS)
 async def add_subscription(call: Call, account: str, name: str, body: Order) -> Response:
     """With `retroactive`, it is also applied to the collections that exist. The answer is its id, as bare text."""
     fields = body.options.fields()
@@ -85,7 +84,7 @@ async def add_subscription(call: Call, account: str, name: str, body: Order) -> 
     async def work(tx: Tx) -> int:
         return await subscriptions.add(tx, (await accounts.named(tx, account)).id, name, **fields)
 
-    return text(201, rucio_id(await call.change_grid(tries.once(call.numbered_try, int, work))))
+    return text(201, rucio_id(await call.change_grid(call.as_step("add", int, work))))
 
 
 async def _owner(tx: Tx, name: str) -> int:

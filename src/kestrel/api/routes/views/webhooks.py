@@ -37,7 +37,7 @@ async def list_webhooks(call: Call) -> list[Delivery]:
     return worst_deliveries(await call.everywhere(webhooks.standing))
 
 
-@route("POST", "/v1/webhooks", Who.ADMIN, status=201)
+@route("POST", "/v1/webhooks", Who.ADMIN, status=201, answer=AddedWebhook)
 async def add_webhook(call: Call, body: NewWebhook) -> AddedWebhook:
     """It gets every event of its kinds that commits after this answer."""
     return AddedWebhook(await call.change_grid(partial(webhooks.add, **msgspec.structs.asdict(body))))
