@@ -286,8 +286,6 @@ def test_refused_uploads_leave_a_bounded_number_of_claims(root, urls, more):
     assert claims() == before + wasted + 1
 
 
-@pytest.mark.known
-@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="refused-early-paths-grow-directory")
 def test_refused_early_paths_leave_a_bounded_number_of_claims(root, urls):
     root.ok("POST", "/accounts/pauper", {})
     root.ok("POST", "/accounts/pauper/scopes/pauper")

@@ -23,7 +23,7 @@ from kestrel.catalogue.names import dids, homes, md5s
 from kestrel.catalogue.names.dids import Entries
 from kestrel.catalogue.parts import spreading
 from kestrel.catalogue.people import registrars
-from kestrel.catalogue.policy import pending, quotas, rules, windows
+from kestrel.catalogue.policy import pending, quotas, rules
 from kestrel.decisions.deletion import ending
 from kestrel.decisions.files import transitions
 from kestrel.decisions.files.births import Birth
@@ -174,10 +174,8 @@ async def register(
             if not file.replicas:
                 ending.abandon_if_hopeless(file)
     await guids.give(tx)
-    confirmed = ((checked[index].upload, fit[index].id) for index in fit if isinstance(outcomes[index], bool))
-    again = {id_ for upload, id_ in confirmed if done.add(upload.numbered, id_) and upload.afresh} - held.new
-    windows.note_wanted(tx, again)
-    windows.note_release(tx, again)
+    confirmed = [(checked[index].upload, fit[index].id) for index in fit if isinstance(outcomes[index], bool)]
+    uploads.note_confirmed(tx, done, confirmed, held.new | {id_ for upload, id_ in confirmed if not upload.afresh})
     await rules.note_uploads(tx, ((dataset, store.name) for dataset in added))
     await pending.add_files(tx, added)
     await quotas.confirm(tx, room.budgets, room.charged, with_held=True)

@@ -33,12 +33,13 @@ def stated(meta: Mapping[str, object]) -> Stated:
 
 
 async def fill_in(tx: Tx, wanted: Mapping[Did, Stated], author: Author) -> None:
-    """Sets what each file lacks. So a repeat, or the registration of another replica, undoes no later change."""
+    """Sets what each file has never had. So a repeat, or registering another replica, undoes no later change."""
     found = await dids.find_part(tx, wanted)
     await tx.lock(Gate.METADATA, ids := sorted(entry.id for entry in found.values()))
-    known, new = await metadata.of(tx, ids), {}
+    known, removed, new = await metadata.of(tx, ids), await metadata.removed(tx, ids), {}
     for did, entry in found.items():
-        if lacking := {key: value for key, value in wanted[did].values.items() if key not in known[entry.id]}:
+        absent = ((key, value) for key, value in wanted[did].values.items() if key not in known[entry.id])
+        if lacking := {key: value for key, value in absent if (entry.id, key) not in removed}:
             entry.check_author(author)
             metadata.check_count(len(known[entry.id]) + len(lacking))
             new[entry.id] = lacking

@@ -37,6 +37,11 @@ async def of(tx: Tx, ids: Collection[int], keys: Collection[str] | None = None) 
     return found
 
 
+async def removed(tx: Tx, files: Collection[int]) -> set[tuple[int, str]]:
+    """The keys that each has had, and that were taken off it."""
+    return {(id_, key) for id_, key in await tx.rows(SQL.removed, list(files))}
+
+
 async def events_in(tx: Tx, ids: list[int]) -> list[int | None]:
     rows = await tx.rows(f"SELECT id, {EVENTS} FROM dids_of($1::bigint[]) d", ids)
     totals = {id_: int(total) for id_, total in rows if total is not None}
@@ -80,8 +85,8 @@ async def put(tx: Tx, entry: Entry, values: Mapping[str, object], author: Author
     if entry.kind is DidKind.FILE:
         await metadata_blocks.loosen(tx, {entry.id: values})
     await tx.for_all(SQL.put, (row for row in rows if row[2] != "null"))
-    if removed := [key for key, value in values.items() if value is None]:
-        await tx.execute(SQL.remove, entry.id, removed)
+    if unset := [key for key, value in values.items() if value is None]:
+        await tx.execute(SQL.remove, entry.id, unset, entry.kind is DidKind.FILE)
     if (after := await tx.value(SQL.count, entry.id)) > before:
         check_count(after)
     await _offer(tx, entry.id, anew=False)

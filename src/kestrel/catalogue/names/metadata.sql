@@ -10,7 +10,11 @@ SELECT did, key, value::jsonb FROM unnest($1::bigint[], $2::text[], $3::text[]) 
 ON CONFLICT (did, key) DO UPDATE SET value = excluded.value;
 
 -- name: remove
-DELETE FROM metadata WHERE did = $1 AND key = ANY($2::text[]);
+WITH gone AS (DELETE FROM metadata WHERE did = $1 AND key = ANY($2::text[]) RETURNING did, key)
+INSERT INTO removed_keys SELECT did, key FROM gone WHERE $3 ON CONFLICT DO NOTHING;
+
+-- name: removed
+SELECT did, key FROM removed_keys WHERE did = ANY($1::bigint[]);
 
 -- name: count
 SELECT count(*) FROM metadata_of($1);

@@ -63,4 +63,5 @@ RETURNING block;
 SELECT did >> 6 FROM metadata WHERE did > $1 AND did <= $2 UNION SELECT did >> 6 FROM imported_dids WHERE did > $1 AND did <= $2;
 
 -- name: forget
-WITH records AS (DELETE FROM imported_dids WHERE did = ANY($1::bigint[])) DELETE FROM metadata WHERE did = ANY($1);
+WITH records AS (DELETE FROM imported_dids WHERE did = ANY($1::bigint[])), removed AS (DELETE FROM removed_keys WHERE did = ANY($1))
+DELETE FROM metadata WHERE did = ANY($1);

@@ -65,6 +65,9 @@ CREATE TABLE metadata (
 CREATE INDEX metadata_text ON metadata (key, text, did);
 CREATE INDEX metadata_number ON metadata (key, number, did) WHERE number IS NOT NULL;
 
+-- Keys that were taken off a file. A registration does not set them again, since it may be a repeat.
+CREATE TABLE removed_keys (did bigint, key text, PRIMARY KEY (did, key));
+
 -- Memberships that have ended, so that a file's history keeps the rules that were above it. Trimmed with the events.
 CREATE TABLE former_parents (
     child     bigint NOT NULL,

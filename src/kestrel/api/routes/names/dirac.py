@@ -18,6 +18,7 @@ from kestrel.api.rucio_forms import Named
 from kestrel.api.rules.rule_forms import RucioRule
 from kestrel.api.table import FILES_A_RULE, Input, Who, route
 from kestrel.catalogue.db.transaction import Tx
+from kestrel.catalogue.lifecycle import uploads
 from kestrel.catalogue.names.dids import Entry
 from kestrel.model.errors import (
     DataIdentifierAlreadyExists,
@@ -45,7 +46,7 @@ class LogicalFile(Input):
 
 class LogicalFiles(Input):
     lfns: Annotated[list[LogicalFile], MANY]
-    ignore_availability: bool = False  # It concerns the files' rules.
+    ignore_availability: bool = False
     parents_metadata: dict[str, dict[str, Any]] | None = None  # By path, for the folders that this call makes.
 
 
@@ -91,6 +92,8 @@ async def _add(call: Call, body: LogicalFiles) -> None:
     for file, (did, *_) in zip(body.lfns, lineages, strict=True):
         meta = (file.meta or {}) | ({"guid": file.guid} if file.guid else {})
         by_store[file.rse].append(RucioFile(*did, file.bytes, file.adler32, meta=meta, pfn=file.pfn))
+    for store in () if body.ignore_availability else by_store:
+        uploads.require_writable(await call.store(store), call.grid)
     for store, files in by_store.items():
         await add_replicas(call, Registration(store, files))
         await _keep_at(call, store, [Named(one.scope, one.name) for one in files], body.ignore_availability)

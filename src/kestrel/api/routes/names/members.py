@@ -2,22 +2,22 @@
 
 from collections import defaultdict
 from collections.abc import Iterable
-from typing import Any
+from typing import Any, NamedTuple
 
 import msgspec
 
 from kestrel.api.batching.merging import without_refusals
 from kestrel.api.batching.subjects import DESCRIPTIONS, ENTRIES, FILES
 from kestrel.api.call import Call
-from kestrel.api.routes.copies.rucio_uploads import Registration, RucioFile, add_replicas
+from kestrel.api.routes.copies.rucio_uploads import Registration, RucioFile, add_replicas, confirm_listed
 from kestrel.api.rucio_forms import Named
 from kestrel.catalogue.lifecycle import collections
 from kestrel.catalogue.names.dids import Entry
 from kestrel.catalogue.names.listings import Description
 from kestrel.model.errors import DataIdentifierNotFound, FileConsistencyMismatch, InvalidObject, ReplicaNotFound
-from kestrel.model.files import DidKind
-from kestrel.model.guids import parse_guid
+from kestrel.model.files import DidKind, File, ReplicaState
 from kestrel.model.names import Did, parse_adler32
+from kestrel.model.stores import Store
 
 
 class NewMember(Named, gc=False):
@@ -38,10 +38,12 @@ class NewMember(Named, gc=False):
             and (not (self.md5 and file.md5) or self.md5.lower() == file.md5.hex())
         )
 
-    def as_file(self) -> RucioFile:
+    def as_file(self, known: File | None = None) -> RucioFile:
+        """The size and checksum of a `known` file may be left out."""
+        sums = {"bytes": known.bytes, "adler32": f"{known.adler32:08x}"} if known else {}
         given = {key: value for key, value in msgspec.structs.asdict(self).items() if value is not None}
         try:
-            return msgspec.convert(given, RucioFile, strict=False)
+            return msgspec.convert(sums | given, RucioFile, strict=False)
         except msgspec.ValidationError as error:
             raise InvalidObject(f"{self.did} cannot be registered: {error}.") from None
 
@@ -59,48 +61,61 @@ async def check_described(call: Call, members: Iterable[NewMember]) -> None:
 async def register(call: Call, groups: Iterable[tuple[Did | None, str | None, list[NewMember]]]) -> None:
     """Each group has a parent, unless that is yet to be made, a store or none, and members.
 
-    Files that the store lacks are registered there as by `add_replicas`. They stay so if the attachment then fails.
+    Files are registered there as by `add_replicas`. They stay so if the attachment then fails.
     """
-    by_store: dict[str, list[RucioFile]] = defaultdict(list)
-    parents = set[Did]()
+    unchecked, listed = defaultdict[str, list[RucioFile]](list), defaultdict[str, list[RucioFile]](list)
+    parents: dict[Did, bool] = {}  # Whether it is to gain a file that is registered for it.
     for parent, store, members in groups:
-        if store and members and (new := await _to_register(call, parent, store, members)):
-            by_store[store] += new
-            parents |= {parent} if parent else set()
+        if store and members:
+            files = await _to_register(call, parent, store, members)
+            unchecked[store] += files.unchecked
+            listed[store] += files.listed
+            if parent and (files.unchecked or files.listed):
+                parents[parent] = parents.get(parent) or files.joining
     for entry in without_refusals(await ENTRIES.each(call, parents)) if parents else ():
         entry.check_author(call.author)
-        collections.check_open(entry)
+        if parents[entry.did]:
+            collections.check_open(entry)
     with call.leading_up():
-        for store, files in by_store.items():
-            await add_replicas(call, Registration(store, files))
+        for store in unchecked:
+            if unchecked[store]:
+                await add_replicas(call, Registration(store, unchecked[store]))
+            if listed[store]:
+                await confirm_listed(call, await call.store(store), listed[store])
 
 
-async def _to_register(call: Call, parent: Did | None, name: str, members: list[NewMember]) -> list[RucioFile]:
-    """Not those that are there and attached. PanDA sends each call twice, to see the second refused."""
+class _Files(NamedTuple):
+    unchecked: list[RucioFile]
+    listed: list[RucioFile]  # The store need not be asked about them.
+    joining: bool  # Some are not in the parent yet.
+
+
+async def _to_register(call: Call, parent: Did | None, name: str, members: list[NewMember]) -> _Files:
+    """PanDA sends each call twice, to see the second refused. So a file that is there and attached must cost little."""
     store, entries = await call.store(name), await ENTRIES.each(call, [one.did for one in members])
     without_refusals(one for one in entries if not isinstance(one, DataIdentifierNotFound))
     known = {one.did: one for one in entries if isinstance(one, Entry)}
     ids = [one.id for one in known.values() if one.kind is DidKind.FILE]
     files = await FILES.together(call, ids) if ids else []
-    there = {one.did: one.datasets for one in files if one and store.id in one.holders}
+    there = {one.did: one for one in files if one and store.id in one.holders}
     dataset = (await ENTRIES.one(call, parent)).id if parent and there else None
-    done = [one for one in members if dataset in there.get(one.did, ())]
-    new, settled = [], {one.did for one in done} - await _with_other_guids(call, done)
+    unchecked, listed, joining = [], [], False
     for one in members:
         if one.did in known and known[one.did].kind is not DidKind.FILE:
             continue  # Workflows name their store when they fill a container too.
-        if one.did in settled:
+        file = there.get(one.did)
+        if not (one.adler32 or one.md5 or one.bytes is not None or one.pfn or one.meta):
+            if one.did in known and not file:
+                raise ReplicaNotFound(f"{store.name} has no replica of {one.did}. To register one, give its checksum.")
             continue
-        if one.adler32 or one.md5 or one.bytes is not None or one.pfn or one.meta:
-            new.append(one.as_file())
-        elif one.did in known and one.did not in there:
-            raise ReplicaNotFound(f"{store.name} has no replica of {one.did}. To register one, give its checksum.")
-    return new
+        attached = bool(file and dataset in file.datasets)
+        joining |= not attached
+        if file and not one.pfn and (attached or _is_anothers(call, file, store)):
+            listed.append(one.as_file(file))
+        else:
+            unchecked.append(one.as_file(file if attached else None))
+    return _Files(unchecked, listed, joining)
 
 
-async def _with_other_guids(call: Call, members: list[NewMember]) -> set[Did]:
-    """Those that state a GUID which their files do not have."""
-    stated = [(one.did, parse_guid(guid)) for one in members if (guid := (one.meta or {}).get("guid"))]
-    found = await DESCRIPTIONS.each(call, [did for did, _ in stated]) if stated else []
-    pairs = zip(stated, found, strict=True)
-    return {did for (did, guid), file in pairs if isinstance(file, Description) and file.guid != guid}
+def _is_anothers(call: Call, file: File, store: Store) -> bool:
+    return file.owner != call.caller.id and bool(file.at(store.id, ReplicaState.AVAILABLE))

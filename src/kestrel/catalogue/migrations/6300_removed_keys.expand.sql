@@ -1,0 +1,1 @@
+CREATE TABLE removed_keys (did bigint, key text, PRIMARY KEY (did, key));
