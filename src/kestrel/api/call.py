@@ -233,7 +233,12 @@ class Call:
             return result
 
         db = self.context.db.cell(at)
-        result = await db.run(unless_replaced, actor=self.caller.person, long=long, stretch=self.stretch)
+        try:
+            result = await db.run(unless_replaced, actor=self.caller.person, long=long, stretch=self.stretch)
+        except tries.DoneBefore as done:
+            if not (self._whole and done.answer) or self.route.answer:
+                raise
+            result = self.first_answer(done)  # The handler may have more to say about the present.
         self.note_commit(at)
         return result
 

@@ -8,7 +8,6 @@ import msgspec
 from kestrel.api.call import Call
 from kestrel.api.table import Input, Who, route
 from kestrel.catalogue.db.transaction import Tx
-from kestrel.catalogue.db.tries import DoneBefore
 from kestrel.catalogue.erasure import pausing
 from kestrel.model.sums import folded
 from kestrel.net.clock import clock
@@ -35,10 +34,7 @@ async def pause_deletion(call: Call, body: Pausing) -> Paused:
     async def work(tx: Tx) -> Paused:
         return Paused(await pausing.pause(tx, body.reason))
 
-    try:
-        paused = await call.change_grid(work)
-    except DoneBefore as done:
-        paused = call.first_answer(done)
+    paused = await call.change_grid(work)
     if call.grid.cells:  # Each went on deciding until it heard, which may be long after the first try.
         return Paused(max(await call.everywhere(pausing.quiet_at), key=clock.to_wall))
     return paused
