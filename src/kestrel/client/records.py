@@ -38,6 +38,7 @@ class Placement(Struct):
     at_most: bool = False  # The figures may count a file once for each of its datasets.
     notes: list[str] = []  # On terms of its expressions that no store matches.
     waits: bool = False  # For approval. A note says whose.
+    seen: str | None = None  # Of a dry run. A change that gives it is refused unless things are still as they were.
 
 
 class RuleProgress(Struct):

@@ -238,6 +238,7 @@ class RuleRequest:
     of_contents: bool = False  # As in `Sentence`.
     asker: str | None = None  # The calling account, unless it is an administrator. Marked stores make its rule wait.
     ask_approval: bool = False  # It waits wherever it is.
+    seen: str | None = None  # The name of the state that its preview saw. It is refused in any other.
 
 
 @dataclass(frozen=True, slots=True)

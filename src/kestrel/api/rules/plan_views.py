@@ -33,6 +33,7 @@ class Placed(msgspec.Struct):
     notes: list[str] = []  # On what its copies would wait for, and on terms that no store matches.
     error: Failure | None = None
     waits: bool = False  # For approval. A note says whose.
+    seen: str | msgspec.UnsetType = msgspec.UNSET  # Of a dry run. See `previews`.
 
 
 async def counted_once(tx: Tx, plan: Plan, did: int, terms: Terms) -> Plan:

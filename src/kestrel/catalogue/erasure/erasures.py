@@ -41,6 +41,7 @@ class Erasure(msgspec.Struct):
     files: int | None = None  # In the answer to the request: what the dataset holds, or the file itself.
     bytes: int | None = None
     rule: str | None = None  # The one whose "delete after" will begin it.
+    seen: str | msgspec.UnsetType = msgspec.UNSET  # Of a dry run: the name of the state that it saw.
 
 
 class Undone(msgspec.Struct):

@@ -45,10 +45,12 @@ def erase(did: Did | None, undo: bool, listing: bool, account: str | None, dry_r
         foreseen = client.post(route("v1", "erasures", *did), dry_run=True)
         output.show(foreseen, f"{_foretell(foreseen)}\nNothing was changed.")
     else:
+        seen = {}
         if not yes:
             foreseen = client.post(route("v1", "erasures", *did), dry_run=True)
             confirm(f"{_foretell(foreseen)}\nErase it?", yes, final=True)
-        output.show(client.post(route("v1", "erasures", *did), id=uuid4().hex), _describe)
+            seen = {"seen": foreseen["seen"]} if "seen" in foreseen else {}  # Kestrel 0.6 gives none.
+        output.show(client.post(route("v1", "erasures", *did), id=uuid4().hex, **seen), _describe)
 
 
 def _foretell(erasure: dict[str, Any]) -> str:

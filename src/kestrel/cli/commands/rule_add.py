@@ -62,9 +62,12 @@ def check_options(sentence: str | None, wait: bool, timeout: timedelta | None, o
         raise click.UsageError("A sentence says the copies, the stores and the lifetime, so give no option for them.")
 
 
-def confirm_deleting(sentence: str | None, yes: bool, foresee: Callable[[], Placement]) -> None:
-    if sentence and "delete" in sentence.lower() and will_ask(yes):
-        confirm("\n".join([*(foreseen := foresee()).understood, *foreseen.notes, "Go on?"]), yes)
+def confirm_deleting(sentence: str | None, yes: bool, foresee: Callable[[], Placement]) -> str | None:
+    """If it has asked, returns the name of the state that it showed."""
+    if not (sentence and "delete" in sentence.lower() and will_ask(yes)):
+        return None
+    confirm("\n".join([*(foreseen := foresee()).understood, *foreseen.notes, "Go on?"]), yes)
+    return foreseen.seen
 
 
 def report(placed: Placement, headline: str, dry_run: bool, wait: bool, timeout: timedelta | None) -> None:
@@ -75,6 +78,7 @@ def report(placed: Placement, headline: str, dry_run: bool, wait: bool, timeout:
     if left := [f"{output.size(size)} of {limit}" for limit, size in placed.quota_left.items() if size is not None]:
         lines.append(f"Quota left: {', '.join(left)}.")
     text, result = "\n".join(lines), msgspec.structs.asdict(placed)
+    del result["seen"]
     if dry_run or placed.id is None:
         output.show(result, f"{text}\nNothing was changed.")
     elif wait:
@@ -102,8 +106,7 @@ def add(did: Did, sentence: str | None, wait: bool, timeout: timedelta | None, y
         raise click.UsageError('Say where: give --where, or a sentence such as "two copies on disk".')
     state = partial(connect().add_rule, did, sentence=sentence, **options)
     try:
-        confirm_deleting(sentence, yes or options["dry_run"], partial(state, dry_run=True))
-        placed = state()
+        placed = state(seen=confirm_deleting(sentence, yes or options["dry_run"], partial(state, dry_run=True)))
     except DuplicateRule as twin:
         if not (wait and twin.details.get("same_request")):
             raise

@@ -1,3 +1,4 @@
+from collections.abc import Callable
 from datetime import UTC, datetime, timedelta
 from typing import Any
 
@@ -10,6 +11,7 @@ from kestrel.cli.commands.rule import SHORT_ID, rule, timeout_option
 from kestrel.cli.commands.rule_add import check_options, confirm_deleting, report, term_options
 from kestrel.client import route
 from kestrel.client.records import Placement, Rule
+from kestrel.model.errors import UnsupportedOperation
 from kestrel.model.units import parse_duration
 
 _CLEARING = {"lifetime": "forever", "weight": "none", "source": "none"}
@@ -82,11 +84,13 @@ def _change(rule_id: str, change: dict[str, Any], wait: bool, timeout: timedelta
     def put(**more: object) -> Placement:
         return msgspec.convert(client.put(route("v1", "rules", rule_id), change | more), Placement)
 
-    if not (yes or change["dry_run"]):
-        confirm_deleting(change.get("sentence"), yes, lambda: put(dry_run=True))
-        if change.get("lifetime"):
-            _confirm_if_erased_sooner(client.rule(rule_id), change["lifetime"])
-    placed = put()
+    if yes or change["dry_run"]:
+        placed = put()
+    elif change.get("lifetime"):
+        placed = _give_lifetime(rule_id, change["lifetime"], put)
+    else:
+        seen = confirm_deleting(change.get("sentence"), yes, lambda: put(dry_run=True))
+        placed = put(seen=seen) if seen else put()
     headline = f"{'Would change' if change['dry_run'] else 'Changed'} rule {rule_id[:SHORT_ID]}."
     if "lifetime" in change:
         headline += f" It ends in {change['lifetime']}." if change["lifetime"] else " It never ends."
@@ -95,8 +99,19 @@ def _change(rule_id: str, change: dict[str, Any], wait: bool, timeout: timedelta
     report(placed, headline, change["dry_run"], wait, timeout)
 
 
-def _confirm_if_erased_sooner(old: Rule, lifetime: str) -> None:
-    """A lifetime of 0 ends the rule, and cancels its erasure."""
-    length = parse_duration(lifetime)
-    if old.erases and length and not (old.expires_at and old.expires_at <= datetime.now(UTC) + length):
+def _give_lifetime(rule_id: str, lifetime: str, put: Callable[..., Placement], looks: int = 5) -> Placement:
+    """Whether to ask also rests on what it sees. If that changes and nobody was asked, it looks again."""
+    seen, old = put(dry_run=True).seen, connect().rule(rule_id)
+    if asks := _is_erased_sooner(old, parse_duration(lifetime)):
         confirm(f'The rule says "delete after", so {old.did} would be ERASED in {lifetime}. Go on?', False, final=True)
+    try:
+        return put(seen=seen) if seen else put()
+    except UnsupportedOperation as refusal:
+        if asks or looks == 1 or not refusal.details.get("outdated"):
+            raise
+    return _give_lifetime(rule_id, lifetime, put, looks - 1)
+
+
+def _is_erased_sooner(old: Rule, length: timedelta) -> bool:
+    """A lifetime of 0 ends the rule, and cancels its erasure."""
+    return bool(old.erases and length and not (old.expires_at and old.expires_at <= datetime.now(UTC) + length))

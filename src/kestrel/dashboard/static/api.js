@@ -39,13 +39,13 @@ export async function signIn(username, password, account) {
   useToken((await (await send("/v1/login", { method: "POST", body })).json()).token);
 }
 
-function authorised(method, path, body) {
-  const headers = { "X-Rucio-Auth-Token": sessionStorage.getItem(TOKEN), "X-Rucio-Account": sessionStorage.getItem(ACCOUNT) ?? "" };
+function authorised(method, path, body, more) {
+  const headers = { "X-Rucio-Auth-Token": sessionStorage.getItem(TOKEN), "X-Rucio-Account": sessionStorage.getItem(ACCOUNT) ?? "", ...more };
   return send(path, { method, headers, body: body && JSON.stringify(body) });
 }
 
-async function call(method, path, body) {
-  const response = await authorised(method, path, body);
+async function call(method, path, body, headers) {
+  const response = await authorised(method, path, body, headers);
   const text = await response.text();
   if (response.headers.get("Content-Type") !== "application/x-json-stream") return text ? JSON.parse(text) : null;
   return text.split("\n").filter(Boolean).map((line) => JSON.parse(line));
@@ -56,6 +56,15 @@ export const get = (path, query = {}) => call("GET", path + queryString(query));
 export const post = (path, body) => call("POST", path, body);
 export const put = (path, body) => call("PUT", path, body);
 export const remove = (path) => call("DELETE", path, {});
+
+export const newId = () => Array.from(crypto.getRandomValues(new Uint8Array(16)), (byte) => byte.toString(16).padStart(2, "0")).join("");
+
+// A call that acts once, however often it is made. So its button can be pressed again after a lost answer.
+export function once(method, path, body) {
+  const id = newId();
+  let tries = 0;
+  return () => call(method, path, body, { "X-Kestrel-Try": `${id}/${tries++}` });
+}
 
 // A mistake in what someone has typed is given back, so that the page can keep the box in which to mend it.
 export const orRefusal = (answer) =>

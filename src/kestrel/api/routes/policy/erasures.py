@@ -5,11 +5,12 @@ from functools import partial
 from typing import Annotated
 from uuid import UUID
 
-from msgspec import Meta
+from msgspec import UNSET, Meta
 
 from kestrel.api import dates
 from kestrel.api.call import Call
 from kestrel.api.cells import rule_cells
+from kestrel.api.rules import previews
 from kestrel.api.table import IN_STEPS, Input, Who, nothing, route
 from kestrel.catalogue.db import tries
 from kestrel.catalogue.db.database import Database
@@ -32,6 +33,7 @@ PAGE = 1000
 class Erasing(Input):
     id: UUID | None = None  # The same in each repeat of the request.
     dry_run: bool = False
+    seen: str | None = None  # From a dry run.
 
 
 class ErasureFilter(Input):
@@ -53,7 +55,14 @@ class HeldFilter(Input):
 @route("POST", "/v1/erasures/{scope}/{name}", Who.OWNER, adds=nothing, unbounded=True)
 async def erase(call: Call, scope: str, name: str, query: Erasing) -> Erasure:
     """Ends the owner's rules on it. It is erased once no other rule covers it and the undo window has passed."""
-    work = partial(erasures.erase, did=Did(scope, name), author=call.author, request=query.id)
+
+    async def work(tx: Tx) -> Erasure:
+        erasure = await erasures.erase(tx, Did(scope, name), call.author, query.id)
+        if query.dry_run or query.seen is not None:
+            previews.require_same(query.seen, seen := await previews.of_erasure(tx, Did(scope, name), erasure))
+            erasure.seen = seen if query.dry_run else UNSET
+        return erasure
+
     return await rule_cells.change(call, Did(scope, name), work, dry_run=query.dry_run)
 
 

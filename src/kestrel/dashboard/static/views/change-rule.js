@@ -1,6 +1,7 @@
 // Each change of a rule is previewed before it can be made, and any edit asks for another preview.
+// So does any change by others: the button names the state that was `seen`, and the server refuses it in another.
 
-import { first, get, put, remove, route } from "../api.js";
+import { first, get, once, put, route } from "../api.js";
 import { go, h, present } from "../dom.js";
 import { isNoTime, quoted, size } from "../format.js";
 import { banner, card, columns, facts, ruleLink, storeLink, title, warnings } from "../parts.js";
@@ -23,7 +24,7 @@ async function lastCopies() {
 }
 
 // Each gives what to show, the button's words, and how to carry it out.
-async function lifetimePreview(rule, lifetime) {
+async function lifetimePreview(rule, seen, lifetime) {
   if (isNoTime(lifetime)) throw new Error("With that lifetime the rule would end at once. To end it, remove it.");
   const [path, change] = [route("v1", "rules", rule.id), { lifetime: /^(never|forever)$/i.test(lifetime) ? null : lifetime }];
   const { notes } = await put(path, { ...change, dry_run: true });
@@ -35,10 +36,10 @@ async function lifetimePreview(rule, lifetime) {
     warnings(notes),
   ];
   const command = `update ${rule.id} --lifetime ${quoted(change.lifetime ?? "forever")}`;
-  return { shown, command, words: erases ? `Erase the data in ${lifetime}` : "Change its end", act: () => put(path, change) };
+  return { shown, command, words: erases ? `Erase the data in ${lifetime}` : "Change its end", act: once("PUT", path, { ...change, seen }) };
 }
 
-async function movePreview(rule, where) {
+async function movePreview(rule, seen, where) {
   const path = route("v1", "rules", rule.id);
   const plan = await put(path, { where, dry_run: true });
   const shown = [
@@ -46,10 +47,10 @@ async function movePreview(rule, where) {
     warnings(plan.notes),
     facts({ Stores: plan.stores.map((name) => [storeLink(name), " "]), "To move": (plan.at_most ? "at most " : "") + size(plan.bytes_to_move) }),
   ];
-  return { shown, command: `move ${rule.id} ${quoted(where)}`, words: "Move it", act: () => put(path, { where }) };
+  return { shown, command: `move ${rule.id} ${quoted(where)}`, words: "Move it", act: once("PUT", path, { where, seen }) };
 }
 
-async function removalPreview(rule) {
+async function removalPreview(rule, seen) {
   if (rule.locked) throw new Error("The rule is locked. An administrator must unlock it first.");
   const erasures = await othersErasures(rule);
   const shown = [
@@ -57,12 +58,7 @@ async function removalPreview(rule) {
     erasures.length ? erasures : await lastCopies(),
     rule.erases && banner("ok", "Its “delete after” would be cancelled."),
   ];
-  let sent = false;
-  async function act() {
-    const repeated = sent;
-    sent = true;
-    await remove(route("rules", rule.id)).catch((error) => (repeated && error.status === 404) || Promise.reject(error));
-  }
+  const act = once("DELETE", route("rules", rule.id), { seen });
   return { shown, command: `remove ${rule.id}`, words: "Remove this rule", act, next: ["dataset", { did: `${rule.scope}:${rule.name}` }] };
 }
 
@@ -87,7 +83,8 @@ export async function changeRule(query) {
   async function offer(preview, typed) {
     const asked = ++turn;
     try {
-      const { shown, command, words, act, next = ["rule", { id }] } = await preview(await renew(), typed?.trim());
+      const { seen } = await put(route("v1", "rules", id), { dry_run: true }); // First, so that nothing shown is older.
+      const { shown, command, words, act, next = ["rule", { id }] } = await preview(await renew(), seen, typed?.trim());
       const button = h("div", h("button", { type: "button", onclick: () => act().then(() => go(...next), failed) }, words));
       const failed = (error) =>
         tell(error.status >= 429 ? [shown, banner("warn", `${error.message} It may have been done. Pressing again is safe.`), button] : banner("bad", error.message));

@@ -1,15 +1,13 @@
 // A rule can be made only after its dry run has been shown, and any edit asks for another.
 
-import { get, post } from "../api.js";
+import { get, newId, post } from "../api.js";
 import { address, go, h, present } from "../dom.js";
 import { isNoTime, plural, quoted, size, when } from "../format.js";
 import { badge, banner, card, columns, facts, storeLink, title, warnings } from "../parts.js";
 import { unreadable } from "./datasets.js";
 import { quotaTable } from "./quotas.js";
 
-// Chosen here, so that pressing the button again after a lost answer makes no second rule.
-const newId = () => Array.from(crypto.getRandomValues(new Uint8Array(16)), (byte) => byte.toString(16).padStart(2, "0")).join("");
-
+// Its id is chosen here, so that pressing the button again after a lost answer makes no second rule.
 function requestOf(form) {
   const entries = [...new FormData(form)].map(([name, value]) => [name, value.trim()]).filter(([, value]) => value);
   const values = Object.fromEntries(entries);
@@ -76,7 +74,7 @@ export async function newRule(query) {
     const button = h("div", h("button", { type: "button", onclick: () => make() }, "Make this rule"));
     const unanswered = (error) =>
       tell(banner("warn", `${error.message} The rule may have been made. Pressing again makes no second one.`), button);
-    const make = () => send(request, false).then(({ id }) => go("rule", { id }), (error) => (error.status >= 429 ? unanswered : refuse)(error));
+    const make = () => send({ ...request, seen: plan.seen }, false).then(({ id }) => go("rule", { id }), (error) => (error.status >= 429 ? unanswered : refuse)(error));
     tell(
       banner("ok", `This rule would ${plan.waits ? "wait for approval" : "be accepted"}. Nothing has been changed yet.`),
       troubles,
