@@ -43,7 +43,7 @@ async def commit_or_die(self, commit=Crossing.commit):
 Crossing.commit = commit_or_die
 NOTES = Merged(note, writes=True, cell_of=lambda item: item[0])
 
-@route("POST", "/each", Who.OWNER, adds=nothing)
+@route("POST", "/each", Who.OWNER, adds=nothing, repeats="It is never repeated.")
 async def each(call: Call, body: list[list]) -> list[int | None]:
     if body[0][1] == "waits":
         await call.reach(body[0][0])
