@@ -20,7 +20,19 @@ A proxy's id now counts for Rucio's client too. That client's own repeats are ne
 **A wrong guess.** At first a repeat left its handler at once with the kept answer. But a pause of deletion adds what the cells say now, so the handler goes on from that answer.
 
 ## What it costs
-COSTS_F
+Medians of 25 single calls to an API in the test's process, on one cell. The machine's load was about 130 on 32 cores, so the times are the least of each, and show only that nothing is much slower.
+
+| Call | Statements before | After | Least ms before | After |
+|---|---|---|---|---|
+| An erasure, numbered | 34 | 34 | 5.8 | 7.3 |
+| A new rule, numbered | 9 | 9 | 4.4 | 6.1 |
+| A new dataset, numbered | 6 | 6 | 2.3 | 2.1 |
+| An erasure, by Rucio's client through a proxy | 34 | 35 | 6.8 | 6.4 |
+| A new rule, likewise | 8 | 9 | 9.3 | 4.3 |
+| A new dataset, likewise | 6 | 7 | 1.3 | 1.9 |
+
+The answer travels with the transaction's deferred writes, and stays in the call's row for 7 days. Behind a proxy, each write by Rucio's client now has such a row.
+With several cells, a derived id is claimed in the directory like one that a client chose. That was not measured.
 
 ## What is left
 - A rule that waited for approval leaves no record of its id once it is denied or withdrawn. So a repeat after that asks again. It makes no copy.

@@ -14,4 +14,5 @@ calling off an erasure, restarting a window, and, when attaching, the keys. [One
 That write, `_conclude`, also sets the keys, for 500 files at a time. It replaced a write for each file that stated a GUID.
 
 ## What it costs
-COSTS_G
+`add_replicas` of one file that the store has takes 22 statements, and took 15. Its least time of 25 went from 3.8 to 4.1 ms, on a busy machine.
+A file that is copied from an unregistered write pays that write too. `rucio upload`, and an adoption with no keys, pay nothing.
