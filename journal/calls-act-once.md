@@ -35,5 +35,4 @@ The answer travels with the transaction's deferred writes, and stays in the call
 With several cells, a derived id is claimed in the directory like one that a client chose. That was not measured.
 
 ## What is left
-- A rule that waited for approval leaves no record of its id once it is denied or withdrawn. So a repeat after that asks again. It makes no copy.
-- With several cells, the repeat of an attachment with a store may register its files again before it meets the earlier try. That changes nothing, but can be refused, as if a file's erasure has become final.
+With several cells, the repeat of an attachment with a store may register its files again before it meets the earlier try. That changes nothing, but can be refused, as if a file's erasure has become final.

@@ -12,7 +12,7 @@ from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Retry, Tx
 from kestrel.catalogue.names import dids
 from kestrel.catalogue.names.dids import Author
-from kestrel.catalogue.policy import rules
+from kestrel.catalogue.policy import rule_homes, rule_ids, rules
 from kestrel.catalogue.policy.rules import Accepted
 from kestrel.decisions.placing import approving
 from kestrel.model.directory import DrawnId, mark_of, marked
@@ -165,6 +165,18 @@ async def _take(tx: Tx, one: Waiting, author: Author, event: str, detail: str | 
     tx.events.append(Event(event, one.subject, one.uuid, detail=detail, actor=author.person))
 
 
+async def _end(tx: Tx, one: Waiting, author: Author, event: str, detail: str | None = None) -> None:
+    """Its id is kept like that of any rule that has ended, so that a repeat does not ask again."""
+    await _take(tx, one, author, event, detail)
+    await rule_homes.require(tx, {(request := _request_of(one)).uuid: one.subject})
+    await tx.execute(SQL.note_ended, one.uuid, one.subject, rule_ids.digest(request))
+
+
+def _request_of(one: Waiting) -> RuleRequest:
+    uuid = one.uuid if mark_of(one.uuid) is None else DrawnId(int=one.uuid.int)
+    return RuleRequest(one.did, one.account, uuid=uuid, **msgspec.structs.asdict(one.asked))
+
+
 def _check_approver(grid: Grid, one: Waiting, author: Author, name: str) -> None:
     if not author.admin and name not in approving.approvers(grid, one.asked.terms):
         raise AccessDenied(f"{name} may not approve or deny rule {one.uuid.hex}. {one.excuse(grid)}")
@@ -176,8 +188,7 @@ async def approve(tx: Tx, one: Waiting, author: Author, name: str) -> None:
     if not one.active:
         raise UnsupportedOperation(f"The account {one.account_name} is not active, so its rule can only be denied.")
     await _take(tx, one, author, "rule.approved")
-    uuid = one.uuid if mark_of(one.uuid) is None else DrawnId(int=one.uuid.int)
-    [outcome] = await rules.add(tx, [RuleRequest(one.did, one.account, uuid=uuid, **msgspec.structs.asdict(one.asked))])
+    [outcome] = await rules.add(tx, [_request_of(one)])
     if isinstance(outcome, KestrelError):
         raise outcome
 
@@ -185,10 +196,10 @@ async def approve(tx: Tx, one: Waiting, author: Author, name: str) -> None:
 async def deny(tx: Tx, one: Waiting, author: Author, name: str, reason: str | None) -> None:
     _check_approver(tx.grid, one, author, name)
     rules.check_terms(replace(one.asked.terms, comment=reason), tx.grid, one.asked.terms)
-    await _take(tx, one, author, "rule.denied", reason)
+    await _end(tx, one, author, "rule.denied", reason)
 
 
 async def withdraw(tx: Tx, one: Waiting, author: Author) -> None:
     if not author.admin and one.account != author.account:
         raise AccessDenied(f"Only the owner of rule {one.uuid.hex} or an administrator may withdraw it.")
-    await _take(tx, one, author, "rule.withdrawn")
+    await _end(tx, one, author, "rule.withdrawn")

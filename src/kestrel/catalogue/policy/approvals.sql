@@ -1,5 +1,7 @@
 -- name: add
-INSERT INTO rule_requests (uuid, did, account, clauses, asked) VALUES ($1, $2, $3, md5($4::text)::uuid, $5::text::jsonb)
+-- An earlier try's request may have been decided since this one looked.
+INSERT INTO rule_requests (uuid, did, account, clauses, asked)
+SELECT $1::uuid, $2::bigint, $3::int, md5($4::text)::uuid, $5::text::jsonb WHERE NOT EXISTS (SELECT FROM stated_rules WHERE uuid = $1)
 ON CONFLICT DO NOTHING RETURNING true;
 
 -- name: earlier
@@ -25,6 +27,9 @@ SELECT uuid FROM rule_requests WHERE account = $1;
 
 -- name: all
 SELECT uuid FROM rule_requests ORDER BY uuid;
+
+-- name: note_ended
+INSERT INTO stated_rules VALUES ($1, $2, $3, catalogue_now()) ON CONFLICT DO NOTHING;
 
 -- name: take
 DELETE FROM rule_requests WHERE uuid = $1 RETURNING true;
