@@ -1,16 +1,21 @@
 """A term that was made careful after a backup is still so after the restore, which says that."""
 
 import json
+from datetime import timedelta
+from functools import partial
 
 import pytest
 
+from kestrel.catalogue.erasure import campaigns, erasures
 from kestrel.catalogue.grid import careful, settings, stores
+from kestrel.catalogue.names.dids import Author
 from kestrel.catalogue.people import revocations
-from kestrel.catalogue.restoring import doubts
+from kestrel.catalogue.restoring import differences, doubts
 from kestrel.model import care
 from kestrel.model.settings import SETTINGS
 from kestrel.model.units import parse_duration
 from tests.cells.test_sides import ask  # noqa: F401
+from tests.support.rig import did
 
 CUT = '{"source":"*","destination":"*","off":true}'
 # The backup's value, the later one, and what the restore leaves if that is neither.
@@ -59,7 +64,11 @@ STORE_CASES = {
     "sync": ("trusted", None),
     "seal": (None, "copy"),
     "kind": ("dcache", "eos", "other"),
-    "attributes": ({"without_tls": "true", "site": "a"}, {"site": "b"}),
+    "attributes": (
+        {"without_tls": "true", "site": "a", "rule_approvers": "mei,omar"},
+        {"site": "b", "rule_approvers": "mei,eve", "requires_approval": "true"},
+        {"site": "b", "rule_approvers": "mei", "requires_approval": "true"},
+    ),
     "syncs": (True, False),
     "moves_safely": (True, False),
 }
@@ -157,6 +166,32 @@ async def test_with_no_catalogue_to_ask_all_that_grants_trust_is_switched_off_an
             assert f"{key} is switched off" in said
         store = (await stores.hold(tx))[NAME]
         assert not any((store.fresh_sums, store.exclusive, store.readers, store.sync, store.without_tls, store.syncs))
+        assert store.attributes == {"site": "a"}
         assert all(column in said for column in columns)
 
     await rig.db.run(work)
+
+
+async def test_a_dataset_that_was_spared_stays_out_of_a_campaign_that_the_backup_lacks(rig):
+    names, root = [did("spared"), did("taken")], Author(1, admin=True)
+    add = partial(campaigns.add, names=names, name="cold", reason="unread", notice=timedelta(days=30), author=root)
+    for name in names:
+        await rig.create(name.name)
+
+    async def lose_campaign(tx):
+        await tx.execute("DELETE FROM campaign_members")
+        await campaigns.call_off(tx, await campaigns.orders_on(tx, await tx.column("SELECT did FROM erasures")), root)
+
+    class Replaced:
+        """Its pages are read before the campaign is lost."""
+
+        async def read(self, work):
+            rows = await rig.db.read(work)
+            if rows:
+                await rig.db.run(lose_campaign)
+            return rows
+
+    await rig.db.run(add)
+    await rig.db.run(lambda tx: erasures.undo(tx, names[0], root))
+    assert await differences.keep_out_of_campaigns(rig.db, Replaced()) == 1
+    assert list((await rig.db.run(add)).values()) == ["in it already", "added"]

@@ -11,6 +11,7 @@ from typing import Any
 
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.grid import differences, settings, stores
+from kestrel.decisions.placing import approving
 from kestrel.decisions.stores.store_habits import is_s3
 from kestrel.model.care import Value
 from kestrel.model.errors import InvalidObject
@@ -20,6 +21,7 @@ from kestrel.model.stores import Abilities, Seal, Store, StoreKind, Sync, own_co
 Row = Mapping[str, Any]  # A store's, as JSON, with `settling` in seconds. An earlier release's lacks some columns.
 Side = Callable[[Any, Any], Any]  # The backup's value comes first.
 
+_GRANTING = "without_tls", approving.APPROVERS  # Attributes.
 _SETTINGS = "SELECT key, value FROM settings"
 _OBSERVED = "UPDATE stores SET redirects_plain = $2, shows = $3 WHERE name = $1"
 
@@ -47,7 +49,11 @@ def _kind(ours: StoreKind | None, theirs: StoreKind | None) -> StoreKind | None:
 
 def _attributes(ours: Mapping[str, str], theirs: Mapping[str, str]) -> dict[str, str]:
     """Copies are kept apart by `site`, which tells of the place as it is now."""
-    kept = {key: value for key, value in ours.items() if key != "without_tls" or theirs.get(key) == value}
+    kept = {key: value for key, value in ours.items() if key not in _GRANTING or theirs.get(key) == value}
+    if approvers := approving.named_in(ours) & approving.named_in(theirs):
+        kept.setdefault(approving.APPROVERS, ",".join(sorted(approvers)))
+    if approving.is_marked(theirs) and not approving.is_marked(ours):
+        kept[approving.MARK] = theirs[approving.MARK]
     return kept | ({"site": theirs["site"]} if "site" in theirs else {})
 
 
@@ -154,7 +160,7 @@ def _merged(ours: Store, row: Row, ids: Mapping[int, int]) -> Store:
 
 
 def _distrusted(store: Store) -> Store:
-    attributes = {key: value for key, value in store.attributes.items() if key != "without_tls"}
+    attributes = {key: value for key, value in store.attributes.items() if key not in _GRANTING}
     store = replace(store, fresh_sums=False, exclusive=store.exclusive and False, sync=_sync(store.sync, None))
     return stores.untried(replace(store, readers=(), tls_doors=(), attributes=attributes))
 

@@ -92,8 +92,11 @@ async def list_overdrawn(first: Database, note: Callable[[Lost], None]) -> list[
 
 
 async def _protect(db: Database, restore: Restore, old: Replaced) -> list[str]:
-    count = await differences.keep_monotonic(db, old)
-    return [f"Collections that stay monotonic: {count:,}."] * bool(count)
+    counts = {
+        "Collections that stay monotonic": await differences.keep_monotonic(db, old),
+        "Datasets that stay spared from a campaign": await differences.keep_out_of_campaigns(db, old),
+    }
+    return [f"{what}: {count:,}." for what, count in counts.items() if count]
 
 
 async def _list_losses(db: Database, note: Callable[[Lost], None], restore: Restore, old: Replaced) -> None:

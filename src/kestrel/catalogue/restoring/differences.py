@@ -29,10 +29,18 @@ _STATED = json.dumps({table: fates.listed(table) for table in _TABLES})
 
 
 async def keep_monotonic(db: Database, replaced: Replaced) -> int:
+    return await _carry_over(db, replaced, SQL.monotonic, SQL.make_monotonic, (0, 0))
+
+
+async def keep_out_of_campaigns(db: Database, replaced: Replaced) -> int:
+    """A campaign takes no member twice. So one that is started again leaves out what was spared from it."""
+    return await _carry_over(db, replaced, SQL.spared_from_campaigns, SQL.spare_from_campaigns, (0, ""))
+
+
+async def _carry_over(db: Database, replaced: Replaced, page: str, change: str, after: tuple[object, ...]) -> int:
     count = 0
-    after: tuple[object, ...] = (0, 0)
-    while rows := await replaced.read(partial(_page, statement=SQL.monotonic, after=after)):
-        count += len(await db.run(partial(Tx.for_all, statement=SQL.make_monotonic, rows=[row[2:] for row in rows])))
+    while rows := await replaced.read(partial(_page, statement=page, after=after)):
+        count += len(await db.run(partial(Tx.for_all, statement=change, rows=[row[2:] for row in rows])))
         after = rows[-1][:2]
     return count
 

@@ -92,6 +92,16 @@ WHERE (c.id, 0) > ($1, $2) AND c.monotonic ORDER BY c.id LIMIT $3;
 UPDATE collections c SET monotonic = true FROM unnest($1::text[], $2::text[]) w (scope, name) CROSS JOIN live_named(w.scope, w.name) d
 WHERE c.id = d.id AND NOT c.monotonic AND c.id >> 48 = (SELECT id FROM this_cell) RETURNING c.id;
 
+-- name: spared_from_campaigns
+SELECT m.did, m.campaign, m.campaign, d.scope, d.name FROM campaign_members m, live_did(m.did) d
+WHERE NOT EXISTS (SELECT FROM all_orders WHERE did = m.did AND person = 'campaign ' || m.campaign)
+    AND (m.campaign, m.did) > ($2, $1) ORDER BY m.campaign, m.did LIMIT $3;
+
+-- name: spare_from_campaigns
+INSERT INTO campaign_members SELECT w.campaign, d.id
+FROM unnest($1::text[], $2::text[], $3::text[]) w (campaign, scope, name) CROSS JOIN live_named(w.scope, w.name) d
+WHERE d.id >> 48 = (SELECT id FROM this_cell) ON CONFLICT DO NOTHING RETURNING did;
+
 -- name: metadata
 -- It has no key, but takes a first and a last id.
 SELECT d.scope, d.name, m.key, m.value::text

@@ -1,11 +1,11 @@
 """Which rules wait for approval, and who gives it. The stores' attributes are those that Rucio's users know."""
 
+from collections.abc import Mapping
 from weakref import WeakKeyDictionary
 
 from kestrel.model.errors import AccessDenied, KestrelError
 from kestrel.model.grid import Grid
 from kestrel.model.rules import RuleRequest, Terms
-from kestrel.model.stores import Store
 
 MARK, APPROVERS = "requires_approval", "rule_approvers"
 _MARKED: WeakKeyDictionary[Grid, frozenset[int]] = WeakKeyDictionary()
@@ -14,7 +14,7 @@ _MARKED: WeakKeyDictionary[Grid, frozenset[int]] = WeakKeyDictionary()
 def _marked_for(grid: Grid, terms: Terms) -> frozenset[int]:
     """All that the rule may use, since later datasets and moves go to any of them."""
     if (marked := _MARKED.get(grid)) is None:
-        on = (id_ for id_, store in grid.stores.items() if store.attributes.get(MARK, "").lower() in ("true", "1"))
+        on = (id_ for id_, store in grid.stores.items() if is_marked(store.attributes))
         marked = _MARKED[grid] = frozenset(on)
     try:
         return marked and marked.intersection(grid.index.matching(terms.expression))
@@ -22,14 +22,18 @@ def _marked_for(grid: Grid, terms: Terms) -> frozenset[int]:
         return frozenset()
 
 
-def _named_at(store: Store) -> set[str]:
-    return set(store.attributes.get(APPROVERS, "").replace(",", " ").split())
+def is_marked(attributes: Mapping[str, str]) -> bool:
+    return attributes.get(MARK, "").lower() in ("true", "1")
+
+
+def named_in(attributes: Mapping[str, str]) -> set[str]:
+    return set(attributes.get(APPROVERS, "").replace(",", " ").split())
 
 
 def approvers(grid: Grid, terms: Terms) -> list[str]:
     """The accounts that each of its marked stores names, or each of its stores if none is marked."""
     ids = _marked_for(grid, terms) or grid.stores.keys() & grid.index.matching(terms.expression)
-    return sorted(set.intersection(*[_named_at(grid.stores[id_]) for id_ in ids])) if ids else []
+    return sorted(set.intersection(*[named_in(grid.stores[id_].attributes) for id_ in ids])) if ids else []
 
 
 def in_words(names: list[str]) -> str:
@@ -47,7 +51,9 @@ def check_change(grid: Grid, old: Terms, new: Terms, asker: str | None) -> None:
     if asker is None or new.clauses == old.clauses or not (marked := _marked_for(grid, new)):
         return
     gained = marked if new.copies > old.copies else marked - _marked_for(grid, old)
-    if unapproved := sorted(grid.stores[id_].name for id_ in gained if asker not in _named_at(grid.stores[id_])):
+    if unapproved := sorted(
+        grid.stores[id_].name for id_ in gained if asker not in named_in(grid.stores[id_].attributes)
+    ):
         raise AccessDenied(f"Rules at {unapproved[0]} need approval. State a new rule there, which will wait for it.")
 
 
