@@ -11,16 +11,16 @@ from tests.launcher.test_restoring_again import listed
 
 pytestmark = pytest.mark.slow
 
-# Another value for each column that fates.toml calls listed, and that a restore does not carry over.
+# Another value for each column that fates.toml calls listed, and that a restore does not carry over: the laxer one.
 CHANGES = {
     ("accounts", "name = 'ada'", "account"): "kind = 'group'; admin = true; email = 'a@example.org'; share = 2",
     ("accounts", "name = 'back'", "account"): "status = 'active'",
     ("registrars", "true", "grant"): "under = '{/}'",
     ("webhooks", "true", "webhook"): "kinds = '{rule}'",
     ("stores", "name = 'IDLE'", "store"): """url = 'https://127.0.0.1:1/moved/'; tape = true; attributes = '{"a": "b"}';
-        capacity = 1; cache = true; settling = '1h'; max_inbound = 1; max_outbound = 1; can_read = false;
-        can_write = false; can_delete = true; draining = true; read_urls = '{root://127.0.0.1:1//}';
-        space_report = 'none'; kind = 'dcache'; token_base = '/'; seal = 'copy'; fresh_sums = true; heirs = 'B';
+        capacity = 1; cache = false; settling = '1s'; max_inbound = 1; max_outbound = 1; can_read = true;
+        can_write = true; can_delete = true; draining = true; read_urls = '{root://127.0.0.1:1//}';
+        space_report = 'none'; kind = 'dcache'; token_base = '/'; seal = 'move'; fresh_sums = true; heirs = 'B';
         exclusive = true; sync = 'trusted'; readers = '{https://127.0.0.1:1/}'""",
     ("drains", "true", "drain"): "destination = 'B'; move_rules = true; dead = true",
     ("subscriptions", "true", "subscription"): """filter = '{"scope": ["demo"]}'; rules = rules || rules; comment = 'c';
@@ -31,7 +31,7 @@ CHANGES = {
         "rule",
     ): """grouping = 'ALL'; weight = 'w'; source_expression = 'B'; activity = 'Other';
         priority = 1; purge = true; comment = 'c'; clause_ends = '{2100-01-01}'; notify = 'C'; meta = '{}';
-        paused = true""",
+        paused = false""",
 }
 
 
@@ -51,6 +51,8 @@ def test_every_column_that_is_declared_as_listed_is(cluster, tmp_path):  # noqa:
     cluster.client.add_rule("demo:set", where="A")
     with cluster.held("expirer"):
         cluster.sql("INSERT INTO stores (name, url, can_delete) VALUES ('IDLE', 'https://127.0.0.1:1/idle/', false)")
+        cluster.sql("UPDATE stores SET cache = true, can_read = false, can_write = false WHERE name = 'IDLE'")
+        cluster.sql("UPDATE rules SET paused = true")
         cluster.sql("INSERT INTO drains SELECT id, 'A', false, false FROM stores WHERE name = 'IDLE'")
         cluster.cli("backup", tmp_path / "backup")
         for (table, which, _), values in CHANGES.items():
