@@ -100,6 +100,7 @@ OWNER_CALLS = {
 HARMLESS = {
     "POST /dids/bulkfiles": "reads",
     "POST /dids/bulkmeta": "reads",
+    "POST /v1/threats": "reads",
     "POST /replicas/list": "reads",
     "POST /replicas/datasets_bulk": "reads",
     "POST /v1/downloads": "reads",

@@ -49,4 +49,20 @@ def test_no_last_copy_is_promised_where_scratch_space_may_take_it(cluster, name)
         cluster.cli("settings", "set", f"erasure.scratch={mark}")
         for preview in previews:
             assert words in " ".join(cluster.cli(*preview, "--dry-run").stdout.split())
+        notes = cluster.client.put(f"/v1/rules/{rule}", {"lifetime": "5s", "dry_run": True})["notes"]
+        assert any("scratch space" in note for note in notes) == bool(mark)
     assert rule in [one.id for one in cluster.client.rules(did)]
+
+
+def test_each_command_names_the_order_that_will_take_a_file(cluster, name):
+    file, own, other = (f"demo:{name}{end}" for end in ("", ".d", ".try"))
+    cluster.cli("dataset", "create", other)
+    cluster.cli("dataset", "lifetime", other, "1d")
+    assert "erased" not in cluster.cli("dataset", "attach", other, file).stdout
+    assert f"{file} goes with {other}" in cluster.cli("dataset", "detach", own, file).stdout
+    cluster.cli("erase", other, "--undo")
+    cluster.cli("erase", file, "--yes")
+    assert file in cluster.cli("erase", "--list", other).stdout
+    assert "Some of its data is to be erased" in cluster.cli("dataset", "show", other).stdout
+    undone = cluster.cli("erase", other, "--undo", check=False)
+    assert undone.returncode == 1 and f"kestrel erase {file} --undo" in undone.stdout

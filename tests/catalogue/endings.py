@@ -142,6 +142,7 @@ class Model:
             self.orders[name], new.behind = new, others
         elif new.cause == "delete after" or not any(map(new.is_like, others)):
             others[0].behind.append(new)
+        return new
 
     def take_back(self, name, chosen, lapsed=False):
         """The other orders stand, and the rules that they would have ended stay so."""
@@ -199,9 +200,10 @@ class Model:
             if rule.left is not None and rule.left <= 0 and not rule.locked:
                 del self.rules[uuid]
                 if rule.erases and self.has_right(rule.order, rule.on):
-                    expired.append(rule)
-        for rule in sorted(expired, key=lambda rule: -rule.order.given):
-            self.add_order(rule.on, rule.order)
+                    expired.append((uuid, rule))
+        for uuid, rule in sorted(expired, key=lambda one: -one[1].order.given):
+            self.add_order(rule.on, rule.order).ends.add(uuid)
+            self.orders[rule.on].ended[uuid] = replace(rule, left=None, erases=False)  # As it would come back.
         for name in list(self.orders):
             self.lapse(name)
             for order in self.orders_on(name):

@@ -1,16 +1,23 @@
 """Held copies in a marked scope or store are erased after a set time, and nothing else is."""
 
 from datetime import timedelta
+from functools import partial
 
 import pytest
 
+from kestrel.catalogue.admin import draining
 from kestrel.catalogue.erasure import erasures, held, scratch
+from kestrel.catalogue.lifecycle import replicas
+from kestrel.catalogue.names.dids import Author
+from kestrel.catalogue.people import accounts
+from kestrel.catalogue.policy.rules import remove as remove_rule
 from kestrel.daemons import evaluator, expirer, mover
+from kestrel.decisions.placing.draining import for_last_copies
 from kestrel.model.errors import InvalidObject, RSENotFound, ScopeNotFound
 from kestrel.model.scratch_marks import parse_marks
 from tests.support.orders import DAY, attach_as, give_lifetime, second_account, under_way, wait_months
 from tests.support.rig import did, eventually
-from tests.support.rule_steps import expire, pass_time, sql
+from tests.support.rule_steps import add_as, change_store, expire, pass_time, settle, sql
 
 
 async def stages(rig):
@@ -91,7 +98,7 @@ async def test_a_rule_that_comes_after_the_last_sweep_still_keeps_the_file(rig):
     await after(rig, 9)
     await rig.add_rule("f", "A")
     await wait_months(rig)
-    assert rig.on_disk("f") and await stages(rig) == {"f": "waiting"}
+    assert rig.on_disk("f") and await stages(rig) == {}
 
 
 async def test_others_datasets_and_owners_orders_stand(rig):
@@ -155,3 +162,87 @@ async def test_a_file_that_was_moved_to_an_unmarked_store_since_the_last_sweep_i
     await rig.evaluate()
     await wait_months(rig)
     assert rig.on_disk("f") and await stages(rig) == {}
+
+
+@pytest.mark.parametrize("target", ["f", "logs"])
+async def test_a_rule_that_comes_and_goes_between_two_sweeps_starts_the_time_anew(rig, target):
+    await rig.create("logs")
+    await rig.upload("f", "A", dataset="logs")
+    await rig.set("erasure.scratch", "store:A=10d")
+    await after(rig, 9)
+    rule = await rig.add_rule(target, "A")
+    await rig.evaluate()
+    await rig.remove_rule(rule)
+    await rig.evaluate()
+    await expire(rig)
+    assert await after(rig, 9) == {"f": "scheduled"}
+
+
+async def test_a_mark_takes_the_files_of_a_suspended_account(rig):
+    await rig.upload("f", "A")
+    await rig.db.run(lambda tx: accounts.change(tx, "ada", status="suspended"))
+    await rig.set("erasure.scratch", "store:A=1d")
+    assert await after(rig, 2) == {"f": "window"}
+    await wait_months(rig)
+    assert not rig.on_disk("f")
+
+
+async def test_an_owners_order_outlasts_the_mark_that_came_first(rig):
+    await rig.upload("f", "A")
+    await rig.set("erasure.scratch", "store:A=1d")
+    await after(rig, 2)
+    await rig.db.run(lambda tx: held.erase(tx, held.Selection(1), 0, rig.author))
+    await rig.set("erasure.scratch", "")
+    assert await after(rig, 0) == {"f": "window"}
+
+
+SENT = ["upload", "owner's rule", "owner's rule, later"]
+UNSENT = ["stranger's rule", "stranger's rule before the mark", "wide rule", "drain", "heir", "loss"]
+
+
+@pytest.mark.parametrize("way", [*SENT, *UNSENT])
+async def test_a_stores_mark_erases_only_what_the_owner_sent_there(rig, way):
+    bob = await second_account(rig)
+    await rig.set("erasure.scratch", "" if way.endswith("before the mark") else "store:B=1d")
+    await rig.upload("f", "B" if way == "upload" else "A")
+    rules = [await rig.add_rule("f", "A")] if way in ("heir", "loss", "stranger's rule before the mark") else []
+    if way in ("drain", "heir"):
+        await settle(rig)
+        await rig.db.run(lambda tx: draining.start(tx, "A", "B", move_rules=True, dead=False))
+        await draining.advance(rig.db)
+    elif way != "upload":
+        account = 1 if way in ("owner's rule", "wide rule") else bob.account
+        rules.append(await add_as(rig, account, "f", *(("A|B", 2) if way == "wide rule" else ("B",))))
+    async with rig.running():
+        if way in ("wide rule", "loss", "stranger's rule before the mark"):
+            await rig.until_state(rules[-1])
+            await rig.set("erasure.scratch", "store:B=1d")
+            await (rig.remove_rule(rules.pop(0)) if way.endswith("the mark") else take_away(rig, "A"))
+        await rig.until_on_disk("f", "B")
+    rules += [await rig.add_rule("f", "B")] if way.endswith("later") else []
+    for rule in rules:
+        await rig.evaluate()
+        await rig.db.run(partial(remove_rule, uuid=rule, author=Author(1, admin=True)))
+    await expirer.end_moves(rig.db)
+    await after(rig, 2)
+    await wait_months(rig)
+    assert list(rig.on_disk("f")) == ([] if way in SENT else ["B"])
+    assert await sql(rig, "SELECT sent FROM scratch_origins") == ([] if way in SENT else [(False,)])
+    if way not in SENT:
+        await rig.set("erasure.scratch", "scope:t=1d")
+        assert await after(rig, 2) == {"f": "window"}
+
+
+async def take_away(rig, store):
+    """For good: nothing can be written there again."""
+    await change_store(rig, store, can_write=False)
+    id_ = (await rig.file("f")).id
+    await rig.db.run(lambda tx: replicas.declare_bad(tx, [(id_, rig.store(store).id)], "a fire", None))
+    rig.on_disk("f")[store].unlink()
+
+
+async def test_a_drain_prefers_any_other_store_to_scratch_space(rig):
+    await rig.set("erasure.scratch", "store:B=1d")
+    grid = rig.db.grid
+    first, *_ = for_last_copies(rig.store("A"), "B|C", grid, {}, await rig.db.read(lambda tx: tx.now()))
+    assert grid.index.matching(first) == {rig.store("C").id}

@@ -100,16 +100,16 @@ async def test_a_date_that_has_passed_ends_only_its_own_clause(rig, first, left)
 
 
 @pytest.mark.parametrize(
-    ("other", "own", "rules_made"),
+    ("other", "own"),
     [
-        ("one at B for 30 days", "one at B", 2),
-        ("one at B for 30 days", "one at B for 1 year", 2),
-        ("one at B for 30 days, one at C", "one at B, one at C", 2),
-        ("one at B for 30 days", "one at B for 30 days", 1),
-        ("one at B", "one at B for 30 days", 1),
+        ("one at B for 30 days", "one at B"),
+        ("one at B for 30 days", "one at B for 1 year"),
+        ("one at B for 30 days, one at C", "one at B, one at C"),
+        ("one at B for 30 days", "one at B for 30 days"),
+        ("one at B", "one at B for 30 days"),
     ],
 )
-async def test_a_like_rule_stands_in_only_if_it_lasts_as_long(rig, other, own, rules_made):
+async def test_each_subscription_makes_a_rule_of_its_own_and_only_one(rig, other, own):
     await rig.db.run(lambda tx: subscriptions.add(tx, 1, "other", filter={"pattern": "raw"}, rules=[Template(other)]))
     await rig.create("raw1")
     await ruled(rig)
@@ -118,7 +118,7 @@ async def test_a_like_rule_stands_in_only_if_it_lasts_as_long(rig, other, own, r
     entry = (await rig.db.read(partial(dids.find, names=[did("raw1")])))[did("raw1")]
     await rig.db.run(lambda tx: metadata.offer_anew(tx, entry, rig.author))
     await ruled(rig)
-    assert await sql(rig, "SELECT count(*) FROM rules") == [(rules_made,)]
+    assert await sql(rig, "SELECT count(*) FROM rules") == [(2,)]
 
 
 async def test_a_wrong_clock_does_not_decide_what_is_new(rig):

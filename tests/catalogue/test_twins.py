@@ -1,5 +1,6 @@
 """A rule that Kestrel states or rewords by itself is lost neither to another of the same text, nor to its size."""
 
+from dataclasses import replace
 from datetime import timedelta
 
 import pytest
@@ -54,14 +55,16 @@ async def test_an_ended_rule_comes_back_beside_a_twin(rig, way):
     assert await locked_at(rig, "f") == "TU" and (await rig.progress(rule)).state == "OK"
 
 
-@pytest.mark.parametrize("twin", ["as good", "shorter", "erases", "unlocked"])
-async def test_a_twin_stands_in_only_if_it_is_as_good(rig, twin):
+@pytest.mark.parametrize("twin", ["own", "own and shorter", "own and unlocked", "another's", "stated", "stuck"])
+async def test_a_twin_stands_in_only_if_the_same_subscription_made_it_as_good(rig, twin):
     await rig.create("set")
-    days = 1 if twin == "shorter" else 9
-    await add_as(rig, 1, "set", longest("A"), lifetime=days * 86400, erases=twin == "erases")
-    request = rig.request("set", longest("A"), lifetime=5 * 86400, locked=twin == "unlocked")
-    [outcome] = await rig.db.run(lambda tx: twins.add_unless_met(tx, [request]))
-    assert isinstance(outcome, DuplicateRule if twin == "as good" else rules.Accepted)
+    days, source = 1 if twin == "own and shorter" else 9, "B" if twin == "stuck" else None
+    first = rig.request("set", longest("A"), lifetime=days * 86400, source_expression=source)
+    maker = 1 if twin.startswith("own") else 2 if twin == "another's" else None
+    only(await rig.db.run(lambda tx: rules.add(tx, [replace(first, subscription=maker)])))
+    request = rig.request("set", longest("A"), lifetime=5 * 86400, locked=twin == "own and unlocked")
+    [outcome] = await rig.db.run(lambda tx: twins.add_unless_met(tx, [replace(request, subscription=1)]))
+    assert isinstance(outcome, DuplicateRule if twin == "own" else rules.Accepted)
 
 
 @pytest.mark.parametrize("grouping", Grouping)
@@ -227,7 +230,7 @@ async def test_the_upgrade_leaves_the_rule_of_an_upload_that_cannot_have_stood_i
 @pytest.mark.parametrize("erasure", ["delete after", "by hand"])
 async def test_the_upgrade_marks_a_rule_that_stood_in_and_that_an_erasure_has_ended(rig, erasure):
     await uploaded_and_subscribed(rig, Template("one copy at A"))
-    await sql(rig, "UPDATE rules SET by_upload = true")
+    await rig.remove_rule((await sql(rig, "SELECT uuid FROM rules WHERE NOT by_upload"))[0][0])  # 0.2 made none.
     if erasure == "by hand":
         await erase(rig, "raw1")
     else:
@@ -236,6 +239,10 @@ async def test_the_upgrade_marks_a_rule_that_stood_in_and_that_an_erasure_has_en
     await (undo(rig, "raw1") if erasure == "by hand" else expire(rig))
     await settle(rig)
     assert await sql(rig, "SELECT FROM erasures") == []
+    ran_out = await sql(rig, "SELECT uuid FROM rules WHERE NOT ended AND clauses -> 0 ->> 'expression' = 'A|A'")
+    assert len(ran_out) == (erasure == "delete after")
+    for (rule,) in ran_out:  # It is back too, and must not be what keeps the copy.
+        await rig.remove_rule(rule)
     assert await locks_after_delete_after(rig) == "A"
 
 

@@ -2265,6 +2265,30 @@ MUTATIONS = {
         "()",
         "catalogue/test_scratch.py::test_a_mark_that_is_removed_saves_its_files_before_any_sweep",
     ),
+    "owed-rule-keeps-nothing": Mutation(
+        "catalogue/erasure/subjects.py",
+        "covers[did].append(awaited)",
+        "pass",
+        "catalogue/test_what_keeps_and_takes.py::test_a_rule_that_a_subscription_owes_keeps_the_data_as_if_it_were_made",
+    ),
+    "undo-drops-rule-that-ran-out": Mutation(
+        "catalogue/erasure/ended_rules.py",
+        "one.expires_at = one.order = None",
+        "pass",
+        "catalogue/test_what_keeps_and_takes.py::test_a_delete_after_that_is_taken_back_leaves_its_rule_with_its_copies_and_no_end",
+    ),
+    "mark-takes-what-was-not-sent": Mutation(
+        "catalogue/erasure/marked.py",
+        "() if id_ in displaced else places",
+        "places",
+        "catalogue/test_scratch.py::test_a_stores_mark_erases_only_what_the_owner_sent_there",
+    ),
+    "short-rule-renews-no-scratch-time": Mutation(
+        "catalogue/copies/scratch_origins.py",
+        "bool(before.locks) != bool(file.locks)",
+        "False",
+        "catalogue/test_scratch.py::test_a_rule_that_comes_and_goes_between_two_sweeps_starts_the_time_anew",
+    ),
     "scratch-orders-outlive-their-mark": Mutation(
         "catalogue/erasure/scratch.py",
         "orders.keys() - due",

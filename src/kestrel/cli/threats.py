@@ -1,5 +1,6 @@
 """For commands that would otherwise let data seem safe."""
 
+from collections.abc import Sequence
 from contextlib import suppress
 
 from kestrel.cli import connect, output
@@ -8,6 +9,7 @@ from kestrel.model.names import Did
 from kestrel.model.scratch_marks import but_for_scratch
 
 NAMED = 10
+ASKED_AT_ONCE = 1000
 
 
 def to_be_erased(did: Did | str, *, beneath: bool = False, but_for: str = "") -> list[str]:
@@ -21,6 +23,16 @@ def to_be_erased(did: Did | str, *, beneath: bool = False, but_for: str = "") ->
                 break
     lines = [f"{name} is to be ERASED, last copies included. See: kestrel erase --list {name}" for name in names]
     return lines[:NAMED] + ["So are others. See: kestrel erase --list"] * (len(lines) > NAMED)
+
+
+def to_each(dids: Sequence[Did]) -> list[str]:
+    """In words, for DIDs that have just joined or left a collection."""
+    lines: list[str] = []
+    for start in range(0, len(dids), ASKED_AT_ONCE):
+        lines += connect().post("/v1/threats", {"dids": list(map(str, dids[start : start + ASKED_AT_ONCE]))})
+        if len(lines) > NAMED:
+            return [*lines[:NAMED], "So are others. See: kestrel erase --list"]
+    return lines
 
 
 def last_copies() -> str:

@@ -12,7 +12,7 @@ from kestrel.model.errors import RSENotFound
 from kestrel.model.expressions import StoreIds, StoreIndex, look_alike
 from kestrel.model.links import Break, Network
 from kestrel.model.rules import Clause
-from kestrel.model.settings import DELETION_DOUBT, DELETION_PAUSED, LINKS, SETTINGS, Setting
+from kestrel.model.settings import DELETION_DOUBT, DELETION_PAUSED, LINKS, SCRATCH, SETTINGS, Setting
 from kestrel.model.spelling import LONGEST, suggestion
 from kestrel.model.stores import Store
 from kestrel.model.timeline import LEVEL, Timeline
@@ -84,6 +84,7 @@ class Grid:
         self._values: dict[str, Any] = {key: setting.parse(self.settings[key]) for key, setting in SETTINGS.items()}
         self.network = Network(self.stores, self.index, self[LINKS], broken, stalled)
         self._named = {store.name: store for store in self.stores.values()}
+        self.scratch_stores = frozenset(self._named[name].id for name in self[SCRATCH].stores if name in self._named)
         self._hint = lru_cache(16)(partial(suggestion, known=self._named))
 
     def revised(self, version: int, revision: int) -> "Grid":

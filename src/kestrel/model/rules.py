@@ -302,14 +302,15 @@ class Rule:
     def ends_before(self, request: RuleRequest, now: datetime) -> bool:
         return any(end and (own is None or end + SAME_END < now + own) for end, own in self.ends_beside(request))
 
-    def stands_in_for(self, request: RuleRequest, now: datetime) -> bool:
-        """Whether it keeps the copies as surely as this request for the same clauses would.
+    def fulfils(self, request: RuleRequest) -> bool:
+        """Whether it is what the request's subscription made for the same clauses, and asked no less of.
 
-        An upload's must then count as stated, and would hold up a "delete after" for longer than a request that ends.
+        No other rule stands in for a subscription's, since its owner may pause, change or remove it unawares.
         """
-        if self.by_upload and request.lifetime is not None:
+        if not self.subscription or self.subscription != request.subscription:
             return False
-        return not (self.ends_before(request, now) or self.erases or self.terms.locked < request.terms.locked)
+        weaker = self.erases or self.terms.locked < request.terms.locked
+        return not (weaker or self.ends_before(request, self.created_at))
 
     @property
     def each_file_alone(self) -> bool:

@@ -5,19 +5,18 @@ from uuid import UUID
 
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.erasure import erasures, forecast, orders
+from kestrel.catalogue.erasure.forecast import MOST_NAMED, UNSEARCHED
 from kestrel.catalogue.names import dids, parts
 from kestrel.decisions.deletion import ending
 from kestrel.decisions.deletion.ending import Cause
 from kestrel.model.erasure import WHAT_GOES
 from kestrel.model.files import DidKind
+from kestrel.model.grid import Grid
 from kestrel.model.rules import RuleRequest
 from kestrel.model.scratch_marks import but_for_scratch
 from kestrel.model.settings import ERASURE_WINDOW, SCRATCH
 from kestrel.model.units import format_duration
 from kestrel.net.clock import clock
-
-MOST_NAMED = 10
-UNSEARCHED = "It has too many members to check each, and some may be ERASED. See: kestrel erase --list"
 
 
 async def understood(tx: Tx, request: RuleRequest) -> list[str]:
@@ -43,6 +42,12 @@ async def understood(tx: Tx, request: RuleRequest) -> list[str]:
     return lines + await _erasure(tx, request, request.uuid) + others
 
 
+def scratch_notes(grid: Grid) -> list[str]:
+    """For a rule that is given an end."""
+    but = but_for_scratch(grid.settings[SCRATCH.key])
+    return [f"When it ends, the last copy of each file stays{but}."] if but else []
+
+
 async def other_orders(tx: Tx, request: RuleRequest) -> list[str]:
     """What will erase the rule's data, or some of it, whatever the rule says."""
     if not (entry := (await dids.find_part(tx, [request.did])).get(request.did)):
@@ -60,7 +65,8 @@ async def other_orders(tx: Tx, request: RuleRequest) -> list[str]:
         return f"But {one.name} is to be ERASED ({one.order.cause}). {effect}. To cancel it: {one.remedy}"
 
     to_come = await orders.to_come(tx, entry.id) if threats else set()
-    lasting = (one for one in threats if not one.final and one.order.cause is not Cause.WITH_DATASET)
+    called_off = Cause.WITH_DATASET, Cause.SCRATCH  # By any rule.
+    lasting = (one for one in threats if not one.final and one.order.cause not in called_off)
     lines = [said(one, bool(one.rule) or one.order.serial in to_come) for one in lasting if one.rule != request.uuid]
     lines = list(dict.fromkeys(lines))
     if len(lines) > MOST_NAMED:

@@ -23,7 +23,7 @@ async def review(tx: Tx, dids: Collection[int]) -> None:
 async def take_over(tx: Tx, expired: Collection[int]) -> None:
     """Makes erasures of the orders of rules that have just expired.
 
-    The rules count among those that the erasure ended, so that it keeps their tape copies. An undo skips them.
+    The rules count among those that the erasure ended, so that it keeps their tape copies and an undo has them.
     """
     records = defaultdict(list)
     standing = await _in_force(tx, await tx.rows(SQL.among, list(expired)))

@@ -4,6 +4,7 @@ from collections import defaultdict
 from collections.abc import Collection, Mapping
 from dataclasses import replace
 from datetime import datetime, timedelta
+from typing import NamedTuple
 
 import asyncpg
 import msgspec
@@ -67,10 +68,26 @@ def stored(erasure: asyncpg.Record) -> list[EndedRule]:
     return ended
 
 
-async def restate(tx: Tx, cancelled: Mapping[int, list[EndedRule]], person: str | None) -> tuple[list[str], list[str]]:
-    """Returns the ids of those that are back, and why each other one is not."""
+class Restated(NamedTuple):
+    restored: list[str]
+    refused: list[str]  # Each with the reason.
+    endless: list[str]  # Those among the restored whose "delete after" had run out.
+
+
+def _lift_end(one: EndedRule) -> bool:
+    """A "delete after" that has run out would take the rule's copies with it. So it loses its end, and its order."""
+    if not (one.order and (end := one.expires_at) and one.ended_at and end <= one.ended_at):
+        return False
+    one.expires_at = one.order = None
+    ends = tuple(own if own and own < end else None for own in one.clause_ends or ())
+    one.clause_ends = ends if any(ends) else None
+    return True
+
+
+async def restate(tx: Tx, cancelled: Mapping[int, list[EndedRule]], person: str | None) -> Restated:
     if not cancelled:
-        return [], []
+        return Restated([], [], [])
+    endless = {one.uuid.hex for ended in cancelled.values() for one in ended if _lift_end(one)}
     placed: dict[object, Placements] = defaultdict(dict)
     for rule, dataset, stores in await tx.for_all(SQL.take_placements, ((id_,) for id_ in cancelled)):
         placed[rule][dataset] = tuple(stores)
@@ -101,7 +118,7 @@ async def restate(tx: Tx, cancelled: Mapping[int, list[EndedRule]], person: str 
             restored.append(outcome.uuid.hex)
     given = ((one.uuid, one.gained) for ended in cancelled.values() for one in ended if one.gained)
     await tx.for_all(SQL.regain, given)
-    return restored, refused
+    return Restated(restored, refused, [id_ for id_ in restored if id_ in endless])
 
 
 def _tapes_had(ended: EndedRule, placements: Placements, grid: Grid) -> int | None:

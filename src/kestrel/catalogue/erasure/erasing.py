@@ -17,7 +17,7 @@ from kestrel.catalogue.names import metadata_blocks, parts
 from kestrel.catalogue.policy import pending, rules, windows
 from kestrel.catalogue.queues.aside import WHOLE, Share
 from kestrel.decisions.deletion import ending
-from kestrel.decisions.deletion.ending import Order, Subject
+from kestrel.decisions.deletion.ending import Cause, Order, Subject
 from kestrel.model.erasure import Stage
 from kestrel.model.events import Event
 from kestrel.model.files import DidKind, DidState, File
@@ -86,7 +86,7 @@ async def begin_due(tx: Tx, share: Share = WHOLE) -> bool:
 
 
 async def look_at_waiting(tx: Tx, share: Share = WHOLE) -> bool:
-    due = await orders.cases(tx, [row[0] for row in await _take_due(tx, share, "waiting")])
+    due = await orders.cases(tx, [row[0] for row in await _take_due(tx, share, "waiting")], ask_homes=True)
     if await erasures.lapse(tx, due):
         return True
     await erasures.reconsider(tx, due)
@@ -115,9 +115,9 @@ async def make_final(tx: Tx, share: Share = WHOLE) -> bool:
     async with files.hold(tx, set(ids) - collections.keys()) as held:
         if not gates.issuperset(await tx.column(SQL.gates, ids)):
             raise Retry("it joined another collection meanwhile")
-        cases = await orders.cases(tx, ids)
+        cases = await orders.cases(tx, ids, ask_homes=True)
         clear = set(await erasures.reconsider(tx, cases))
-        by_marks = {row["did"] for row in due if row["person"] == scratch.PERSON}
+        by_marks = {id_ for id_, case in cases.items() if case.order.cause is Cause.SCRATCH}
         clear -= (saved := await scratch.uncalled_for(tx, clear & by_marks)).keys()
         for id_, why in await tx.rows(SQL.extend_windows, list(clear), tx.grid[ERASURE_WINDOW]):
             clear.remove(id_)

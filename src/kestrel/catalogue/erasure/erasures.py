@@ -23,8 +23,9 @@ from kestrel.decisions.deletion.ending import Cause, Giver, Order
 from kestrel.model.erasure import EndedRule, Stage
 from kestrel.model.errors import UnsupportedOperation
 from kestrel.model.events import Event
+from kestrel.model.files import DidKind
 from kestrel.model.names import Did
-from kestrel.model.settings import DELETION_PAUSED, ERASURE_WINDOW
+from kestrel.model.settings import DELETION_PAUSED, ERASURE_WINDOW, SCRATCH
 
 SQL = statements_beside(__file__)
 
@@ -48,7 +49,8 @@ class Undone(msgspec.Struct):
     cancelled: bool  # False if there was nothing to undo.
     restored_rules: list[str] = []
     refused_rules: list[str] = []  # Each with the reason.
-    threats: list[str] = []  # What will erase it all the same, each with the way to cancel that.
+    endless_rules: list[str] = []  # Those of the restored whose "delete after" had run out. They have no end now.
+    threats: list[str] = []  # What will erase it, or what is in it, all the same, and how to cancel that.
 
 
 class Foresight(NamedTuple):
@@ -260,10 +262,19 @@ async def concerning(tx: Tx, did: int) -> list[int]:
 
 
 async def of(tx: Tx, ids: list[int]) -> list[Erasure]:
-    """With those that a "delete after" will begin. Ask at the DIDs' home, whose dates alone count."""
+    """With those that a "delete after" or a mark will begin. Ask at the DIDs' home, whose dates alone count."""
     standing = await orders.in_force(tx, await subjects.load(tx, ids))
     own = await describe(tx, await tx.rows(SQL.of_dids, ids, tx.grid[ERASURE_WINDOW]))
-    return own + await _foretold(tx, [rule for given in standing.values() for rule in given if isinstance(rule, UUID)])
+    by_marks = [
+        Erasure(one.name, DidKind.FILE, await tx.value(SQL.account_name, one.order.account), Cause.HELD, "scheduled",
+                await tx.now() + one.after, [], [])
+        for some in (await forecast.threats(tx, ids) if tx.grid[SCRATCH].times else {}).values() for one in some if one.after
+    ]  # fmt: skip
+    return (
+        own
+        + by_marks
+        + await _foretold(tx, [rule for given in standing.values() for rule in given if isinstance(rule, UUID)])
+    )
 
 
 async def page_by_rules(

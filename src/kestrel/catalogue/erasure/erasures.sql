@@ -110,3 +110,6 @@ ORDER BY did LIMIT $2;
 
 -- name: take
 SELECT did FROM erasures WHERE did = ANY($1::bigint[]) AND stage <> 'final' ORDER BY did FOR UPDATE;
+
+-- name: account_name
+SELECT name FROM accounts WHERE id = $1;

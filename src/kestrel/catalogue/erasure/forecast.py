@@ -2,18 +2,21 @@
 
 from collections import defaultdict
 from collections.abc import AsyncIterator, Collection, Iterable
+from datetime import timedelta
 from functools import partial
-from itertools import islice, product
+from itertools import chain, islice, product
 from typing import NamedTuple
 from uuid import UUID
 
 from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
-from kestrel.catalogue.erasure import orders, subjects
+from kestrel.catalogue.erasure import marked, orders, subjects
+from kestrel.catalogue.names import parts
 from kestrel.decisions.deletion import ending
-from kestrel.decisions.deletion.ending import Order
+from kestrel.decisions.deletion.ending import Cause, Giver, Order
 from kestrel.model.files import DidKind
+from kestrel.model.settings import SCRATCH
 
 SQL = statements_beside(__file__)
 
@@ -21,6 +24,8 @@ SQL = statements_beside(__file__)
 SEARCHED = 10_000, 50_000, 250_000
 JUDGED_AT_ONCE = 500
 ORDERS_A_PAGE = 20_000
+MOST_NAMED = 10
+UNSEARCHED = "It has too many members to check each, and some may be ERASED. See: kestrel erase --list"
 
 
 class Threat(NamedTuple):
@@ -29,11 +34,14 @@ class Threat(NamedTuple):
     order: Order
     rule: UUID | None = None  # Whose "delete after" it is, until that expires.
     final: bool = False
+    after: timedelta | None = None  # The time of the mark that has yet to give this order.
 
     @property
     def remedy(self) -> str:
         if self.final:
             return "attach it to another dataset, or state a rule on it"
+        if self.order.cause is Cause.SCRATCH:
+            return "state a rule on it"
         if self.rule:
             return f"kestrel rule update {self.rule.hex} --lifetime forever"
         return f"kestrel erase {self.name} --undo"
@@ -51,6 +59,11 @@ async def threats(tx: Tx, ids: Collection[int]) -> dict[int, list[Threat]]:
         for on in id_, *(dataset.id for dataset in ending.will_take(subject, against) if dataset.id in datasets):
             for key, order in standing[on].items():
                 answer[id_].append(Threat(on, known[on].name, order, key if isinstance(key, UUID) else None))
+    unordered = [id_ for id_, one in found.items() if one.kind is DidKind.FILE and not standing[id_]]
+    for id_, (file, wait) in (await marked.due(tx, unordered, soon=True)).items():
+        answer[id_].append(
+            Threat(id_, found[id_].name, Order(Cause.SCRATCH, file.owner, Giver(file.owner)), after=wait)
+        )
     emptying = await tx.rows(SQL.emptying, list(found))
     erased = {dataset for _, dataset, _ in emptying}
     final = defaultdict(list)
@@ -80,6 +93,30 @@ async def beneath(tx: Tx, collection: int, most: int) -> Beneath:
             whole = False
             break
     return Beneath([one for own in islice(named.values(), most) for one in own], whole)
+
+
+async def to_keep(db: Database, id_: int, name: str) -> list[str]:
+    """In words: all that will erase a collection's members, in every cell. A file has none."""
+
+    async def in_part(tx: Tx, _: list[int]) -> Beneath:
+        ordered = await beneath(tx, id_, MOST_NAMED + 1)
+        if len(ordered.threats) > MOST_NAMED or not tx.grid[SCRATCH].times:
+            return ordered
+        unruled = await tx.column(SQL.unruled_files, id_, SEARCHED[0])
+        foretold = await _own_threats(tx, list(await marked.due(tx, unruled, soon=True))[:JUDGED_AT_ONCE])
+        return Beneath([*ordered.threats, *chain(*foretold.values())], ordered.whole and len(unruled) < SEARCHED[0])
+
+    found = await parts.read_each(db, [id_], in_part)
+    lines = list(dict.fromkeys(_of_member(name, one) for part in found for one in part.threats))
+    if len(lines) > MOST_NAMED:
+        return [*lines[:MOST_NAMED], f"So are others. See: kestrel erase --list {name}"]
+    return lines if all(part.whole for part in found) else [*lines, UNSEARCHED]
+
+
+def _of_member(name: str, one: Threat) -> str:
+    where = " as scratch" * (one.order.cause is Cause.SCRATCH)
+    in_bulk = ", or for all such files: kestrel held erase --undo" * (one.order.cause is Cause.HELD)
+    return f"{one.name}, which is in {name}, is to be erased{where}. To keep it: {one.remedy}{in_bulk}"
 
 
 async def _own_threats(tx: Tx, ids: list[int]) -> dict[int, list[Threat]]:
@@ -117,6 +154,11 @@ async def suspects(tx: Tx, ids: Collection[int]) -> set[int]:
     return {*found, *await tx.column(SQL.ordered_near, list(ids))} if whole else set(ids)
 
 
+async def near(tx: Tx, ids: list[int]) -> list[int]:
+    """A quick look at many DIDs. Those that it leaves out have no `threats`."""
+    return ids if tx.grid[SCRATCH].times else await tx.column(SQL.ordered_near, ids)
+
+
 async def _search(tx: Tx, ids: list[int], limits: Iterable[int]) -> tuple[dict[int, set[int]], bool]:
     found: dict[int, set[int]] = defaultdict(set)
     for limit, statement in product(limits, (SQL.by_members, SQL.by_orders)):
@@ -140,6 +182,8 @@ def in_words(name: str, found: list[Threat]) -> list[str]:
         if one.name != name:
             advice = f"To keep it, attach it to another dataset, or: {one.remedy}"
             return f"{name} goes with {one.name}, which is to be erased. {advice}"
+        if one.order.cause is Cause.SCRATCH:
+            return f"{name} is held in scratch space, and will be erased after its time. To keep it, {one.remedy}."
         if one.rule:
             return f"Rule {one.rule.hex} will erase {name} when it expires. To cancel that: {one.remedy}"
         return f"{name} is to be erased by another order. To cancel that: {one.remedy}"

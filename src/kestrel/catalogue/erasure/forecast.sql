@@ -42,3 +42,8 @@ SELECT did FROM erasures WHERE did > $1 ORDER BY did LIMIT $2;
 SELECT DISTINCT given.did FROM unnest($1::bigint[]) given (did),
     LATERAL (SELECT given.did || ARRAY(SELECT dataset FROM datasets_of(given.did)) AS near OFFSET 0) own, above(near)
 WHERE ancestor = $2 AND ancestor <> given.did;
+
+-- name: unruled_files
+-- Up to $2 files of the datasets beneath $1 that no rule covers.
+SELECT file FROM beneath($1) below, LATERAL (SELECT file FROM members(below.did) LIMIT $2) own
+WHERE NOT EXISTS (SELECT FROM above(ARRAY[below.did]) up JOIN rules r ON r.did = up.ancestor AND NOT r.ended) LIMIT $2;

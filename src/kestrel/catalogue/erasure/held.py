@@ -101,8 +101,8 @@ async def undo(tx: Tx, selection: Selection, after: int, author: Author) -> Held
         for id_, cause, did, store, size, made, datasets in rows
         if cause == Cause.HELD and selection.store in (None, store) and did and fnmatchcase(did, selection.pattern)
     }
-    own = Cause.HELD, selection.account
-    undone = await erasures.take_back(tx, found, lambda order: (order.cause, order.account) == own, author.person)
+    own = (Cause.HELD, selection.account), (Cause.SCRATCH, selection.account)
+    undone = await erasures.take_back(tx, found, lambda order: (order.cause, order.account) in own, author.person)
     for id_, threats in (await forecast.threats(tx, undone)).items():
         found[id_].erasing, found[id_].threats = bool(threats), forecast.in_words(found[id_].did, threats)
     tx.events += [Event("erasure.undone", id_, actor=author.person) for id_ in undone]

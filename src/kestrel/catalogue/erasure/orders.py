@@ -57,9 +57,9 @@ async def _read(tx: Tx, *ids: Collection[int]) -> list[tuple[int, Order]]:
     return [(key, Order(Cause(cause), account, Giver(*giver), serial)) for key, cause, account, serial, *giver in rows]
 
 
-async def cases(tx: Tx, ids: Collection[int]) -> dict[int, Case]:
+async def cases(tx: Tx, ids: Collection[int], *, ask_homes: bool = False) -> dict[int, Case]:
     orders = await of(tx, ids)
-    found = await subjects.load(tx, orders)
+    found = await subjects.load(tx, orders, ask_homes=ask_homes)
     return {id_: Case(found.get(id_), order) for id_, order in orders.items()}
 
 

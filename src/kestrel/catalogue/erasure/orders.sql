@@ -1,7 +1,7 @@
 -- name: orders
 -- Those of the erasures of the DIDs $1, of the rules $2, or queued on the DIDs $3.
 -- A right that was given, or given back, later does not count.
-SELECT e.key, e.cause, e.account, e.serial, e.giver, coalesce(g.name, ''),
+SELECT e.key, cause_of(e.cause, e.person), e.account, e.serial, e.giver, coalesce(g.name, ''),
     g.admin IS TRUE AND 'admin' <> ALL(since), g.status IS NOT DISTINCT FROM 'active' AND 'active' <> ALL(since)
 FROM (SELECT did AS key, cause, account, serial, giver, person FROM erasures WHERE did = ANY($1::bigint[])
       UNION ALL SELECT id, 'delete after', account, order_serial, order_giver, order_person FROM rules

@@ -27,11 +27,13 @@ FROM unnest($1::bigint[], $2::int[], $3::int[], $4::text[], $5::text[], $6::bigi
     new (did, account, giver, person, cause, given, held_at)
 WHERE (SELECT stage FROM erasures WHERE did = new.did) <> 'final' AND NOT EXISTS (
     SELECT FROM all_orders o WHERE o.did = new.did AND (o.serial = new.given
-        OR (o.cause, o.account, o.giver) = (new.cause, new.account, new.giver) AND o.cause <> 'delete after') OFFSET 0)
+        OR (cause_of(o.cause, o.person), o.account, o.giver) = (cause_of(new.cause, new.person), new.account, new.giver)
+            AND o.cause <> 'delete after') OFFSET 0)
 RETURNING did;
 
 -- name: drop_repeated
 -- An order that was given again lapses no later than its repeat.
 DELETE FROM queued_orders q WHERE did = ANY($1::bigint[]) AND (begun OR cause = 'erase') AND EXISTS (
     SELECT FROM all_orders o
-    WHERE (o.did, o.cause, o.account, o.giver) = (q.did, q.cause, q.account, q.giver) AND o.serial > q.serial OFFSET 0);
+    WHERE (o.did, cause_of(o.cause, o.person), o.account, o.giver) = (q.did, cause_of(q.cause, q.person), q.account, q.giver)
+        AND o.serial > q.serial OFFSET 0);

@@ -1,8 +1,8 @@
 """Schedules the erasure of held copies in the scopes and stores that `erasure.scratch` marks.
 
-Each is an ordinary order for a held copy, in its owner's name. So it is listed, ends no rule, and can be undone.
-It is called off if its file is found to be no longer held there, and the time then starts anew.
-Sweeps look for that, and so does the transaction that would make it final.
+Each is an order in its owner's name, by the mark's right. So it is listed, ends no rule, and can be undone.
+A lock withdraws it at once. It is also called off if its file is found to be no longer held there: sweeps look for
+that, and so does the transaction that would make it final. The time then starts anew.
 """
 
 import asyncio
@@ -11,21 +11,20 @@ from collections.abc import AsyncIterator, Collection, Mapping
 from datetime import timedelta
 from functools import partial
 
-from kestrel.catalogue.copies import by_store, files
+from kestrel.catalogue.copies import by_store
 from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
-from kestrel.catalogue.erasure import erasures, subjects
+from kestrel.catalogue.erasure import erasures, marked
 from kestrel.catalogue.names import dids
 from kestrel.decisions.quota.payers import unlocked
 from kestrel.model.events import Event
-from kestrel.model.files import DISCARDED, DidState, File
 from kestrel.model.scratch_marks import Marks
 from kestrel.model.settings import DELETION_PAUSED, SCRATCH
 
 SQL = statements_beside(__file__)
 
-PERSON = "scratch policy"  # The statements and an index know these orders by it.
+PERSON = "scratch policy"  # The statements, `cause_of` and an index know these orders by it.
 PAGE = 1000
 SLACK = timedelta(seconds=1)
 LONGEST_REST = timedelta(hours=1)
@@ -40,22 +39,11 @@ async def check_marks(tx: Tx, marks: Marks) -> None:
         tx.grid.store_named(store)
 
 
-async def _due(tx: Tx, ids: Collection[int]) -> dict[int, tuple[File, timedelta]]:
-    """Those of the files that are held where a mark applies, each with its time."""
-    marks, found = tx.grid[SCRATCH], {}
-    for id_, file in (await files.look(tx, ids)).items():
-        if file.state is DidState.REGISTERED and file.available and not file.locks:
-            places = (tx.grid.stores[one.store].name for one in file.replicas if one.state not in DISCARDED)
-            if wait := marks.time_for(file.scope, places):
-                found[id_] = file, wait
-    return {id_: found[id_] for id_, one in (await subjects.load(tx, found)).items() if not one.rules}
-
-
 async def schedule(tx: Tx, ids: list[int]) -> None:
     """A file that has an order already is left to that."""
     if tx.grid[DELETION_PAUSED] or tx.grid.protected:
         return
-    found = await _due(tx, await tx.column(SQL.without_order, ids))
+    found = await marked.due(tx, await tx.column(SQL.without_order, ids))
     rows = [(id_, file.owner, unlocked(file).held, wait) for id_, (file, wait) in sorted(found.items())]
     for id_, due in await tx.for_all(SQL.schedule, rows):
         detail = f"as a held copy in scratch space; begins {tx.grid.timeline.to_wall(due):%F %T} UTC"
@@ -65,7 +53,7 @@ async def schedule(tx: Tx, ids: list[int]) -> None:
 async def review(tx: Tx, after: int) -> int | None:
     """Looks at a page of these orders. Returns where to go on, unless it was the last."""
     rows = await tx.rows(SQL.orders, after, PAGE)
-    due = await _due(tx, orders := {id_: serial for id_, serial, _ in rows})
+    due = await marked.due(tx, orders := {id_: serial for id_, serial, _ in rows})
     lengthened = {id_ for id_, _, notice in rows if notice and id_ in due and due[id_][1] > notice + SLACK}
     await call_off(tx, {id_: orders[id_] for id_ in (orders.keys() - due) | lengthened})
     return max(orders) if len(orders) == PAGE else None
@@ -74,7 +62,7 @@ async def review(tx: Tx, after: int) -> int | None:
 async def uncalled_for(tx: Tx, ids: Collection[int]) -> dict[int, int]:
     """The serials of these files' orders, where a mark gave them and none would now."""
     orders = dict(map(tuple, await tx.rows(SQL.orders_on, list(ids)))) if ids else {}
-    return {id_: orders[id_] for id_ in orders.keys() - await _due(tx, orders)} if orders else {}
+    return {id_: orders[id_] for id_ in orders.keys() - await marked.due(tx, orders)} if orders else {}
 
 
 async def call_off(tx: Tx, void: Mapping[int, int]) -> None:

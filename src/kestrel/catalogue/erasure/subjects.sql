@@ -20,3 +20,12 @@ SELECT up.did, r.id, r.uuid, r.did, d.scope || ':' || d.name, r.account, a.name,
     EXISTS (SELECT FROM drain_moves m WHERE (m.file, m.rule) = (r.did, r.id)), coalesce(r.gained, 0)
 FROM above($1::bigint[]) up JOIN rules r ON r.did = up.ancestor AND NOT r.ended
 JOIN accounts a ON a.id = r.account CROSS JOIN did(r.did) d;
+
+-- name: above
+SELECT did, ancestor FROM above($1::bigint[]) WHERE EXISTS (SELECT FROM subscriptions);
+
+-- name: awaited
+-- The matches that wait for their rules. Only a collection's home has them.
+SELECT m.did, d.scope || ':' || d.name, s.account, a.name, s.name
+FROM matches m JOIN subscriptions s ON s.id = m.subscription JOIN accounts a ON a.id = s.account CROSS JOIN live_did(m.did) d
+WHERE m.did = ANY($1::bigint[]) AND m.due IS NOT NULL;

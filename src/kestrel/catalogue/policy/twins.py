@@ -6,13 +6,13 @@ from uuid import UUID
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.policy import rules
 from kestrel.model.errors import DuplicateRule, KestrelError
-from kestrel.model.rules import Rule, RuleRequest
+from kestrel.model.rules import RuleRequest
 
 Outcomes = list[rules.Accepted | KestrelError]
 
 
 async def add_unless_met(tx: Tx, requests: list[RuleRequest], *, briefly: bool = False) -> Outcomes:
-    """DuplicateRule is then the outcome only where the twin is as good, or was when the same subscription made it.
+    """DuplicateRule is then the outcome only where the same subscription made the twin, and made it as good.
 
     Their expressions were accepted earlier, and may name stores that have gone since.
     """
@@ -32,16 +32,8 @@ async def _add(
     outcomes = await rules.add(tx, requests, anyhow=returning, reworded=reworded, briefly=briefly)
     twins = {n: UUID(str(one.details["rule"])) for n, one in enumerate(outcomes) if isinstance(one, DuplicateRule)}
     if twins and not returning:
-        found, now = await rules.get(tx, twins.values()), await tx.now()
-
-        def meets(twin: Rule | None, request: RuleRequest) -> bool:
-            if not twin:
-                return False
-            own = twin.subscription and twin.subscription == request.subscription
-            return twin.stands_in_for(request, twin.created_at if own else now)
-
-        met = {n: found[twins.pop(n)] for n in list(twins) if meets(found.get(twins[n]), requests[n])}
-        await rules.count_as_stated(tx, {twin.id: twin for twin in met.values() if twin.by_upload}.values())
+        found = await rules.get(tx, twins.values())
+        twins = {n: id_ for n, id_ in twins.items() if not (id_ in found and found[id_].fulfils(requests[n]))}
     again = [replace(requests[n], terms=requests[n].terms.reworded()) for n in twins]
     for n, outcome in zip(
         twins, await _add(tx, again, returning=returning, reworded=True, briefly=briefly), strict=True

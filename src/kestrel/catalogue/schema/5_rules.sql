@@ -223,6 +223,7 @@ CREATE TABLE matches (
     PRIMARY KEY (subscription, did)
 );
 CREATE INDEX matches_due ON matches (due) WHERE due IS NOT NULL;
+CREATE INDEX matches_waiting ON matches (did) WHERE due IS NOT NULL;
 CREATE INDEX matches_turn ON matches (turn) WHERE due IS NOT NULL;
 
 -- A collection's whole metadata at a time when it matched those subscriptions. It stays while one of the matches waits.

@@ -1,13 +1,16 @@
 import sys
+from itertools import islice
 from typing import IO, Any
 
 import click
 
-from kestrel.cli import cli, connect, output
+from kestrel.cli import cli, connect, output, threats
 from kestrel.cli.arguments import DID, dids_given, from_file_option
 from kestrel.cli.commands.search import list_matches
 from kestrel.client import route
 from kestrel.model.names import Did
+
+MOST_ERASURES = 100
 
 
 @cli.group()
@@ -59,7 +62,9 @@ def show(did: Did) -> None:
         "read_at": read.get("read_at"),
         "stores": {one["rse"]: one["available_length"] for one in held},
         "rules": list(client.rules(did)),
-        "erasures": client.get("/v1/erasures", did=str(did)),
+        "erasures": list(
+            islice(client.stream("GET", "/v1/erasures", query={"did": str(did), "beneath": True}), MOST_ERASURES)
+        ),
     }
     output.show(result, _describe)
 
@@ -90,7 +95,8 @@ def _describe(found: dict[str, Any]) -> None:
         empty="It has no rule of its own.",
     )
     if found["erasures"]:
-        output.say(f"\nIt is to be erased. To see when: kestrel erase --list {found['did']}")
+        what = "It" if any(one["did"] == found["did"] for one in found["erasures"]) else "Some of its data"
+        output.say(f"\n{what} is to be erased. To see when: kestrel erase --list {found['did']}")
 
 
 @dataset.command()
@@ -117,7 +123,12 @@ def attach(parent: Did, children: tuple[Did, ...], from_file: IO[str] | None) ->
     """Add files to a dataset, or datasets to a container."""
     given = dids_given(children, from_file)
     connect().attach(parent, given)
-    output.show({"did": str(parent), "attached": len(given)}, f"Attached {len(given):,} to {parent}.")
+    _tell({"did": str(parent), "attached": len(given)}, f"Attached {len(given):,} to {parent}.", given)
+
+
+def _tell(result: dict[str, Any], text: str, children: list[Did]) -> None:
+    lines = threats.to_each(children)
+    output.show(result | ({"threats": lines} if lines else {}), "\n".join([text, *lines]))
 
 
 @dataset.command()
@@ -127,12 +138,12 @@ def attach(parent: Did, children: tuple[Did, ...], from_file: IO[str] | None) ->
 def detach(parent: Did, children: tuple[Did, ...], from_file: IO[str] | None) -> None:
     """Take files out of a dataset, or datasets out of a container.
 
-    The files stay in Kestrel, and keep at least one copy.
+    That erases nothing. But a file goes with its other datasets if all are to be erased, and the answer says so.
     """
     given = dids_given(children, from_file)
     count = connect().detach(parent, given)
     earlier = f" The first {len(given) - count:,} were not in it." if count < len(given) else ""
-    output.show({"did": str(parent), "detached": count}, f"Detached {count:,} from {parent}.{earlier}")
+    _tell({"did": str(parent), "detached": count}, f"Detached {count:,} from {parent}.{earlier}", given)
 
 
 @dataset.command()

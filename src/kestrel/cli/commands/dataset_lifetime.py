@@ -22,9 +22,12 @@ def lifetime(did: Did, duration: str, yes: bool) -> None:
         raise click.UsageError(f"0 could mean now or never. For now: kestrel erase {did}. For never, say `forever`.")
     if seconds:
         confirm(f"ERASE {did} in {duration}, last copies included?", yes)
+    had = {rule.id for rule in connect().rules(did)}
     connect().post(route("dids", *did, "meta", "lifetime"), {"value": seconds})
     text = "has no lifetime" if seconds is None else f"will be ERASED in {duration}, last copies included"
     if len(connect().get("/v1/erasures", did=str(did))) > bool(seconds):
         text += ". Another order may erase it SOONER" if seconds else ", and will still be ERASED"
         text += f". See: kestrel erase --list {did}"
-    output.show({"did": str(did), "lifetime": seconds}, f"{did} {text}.")
+    back = [rule for rule in connect().rules(did) if rule.id not in had]
+    lines = [f"Rule {rule.id} is back{', with no end' * (not rule.expires_at)}." for rule in back]
+    output.show({"did": str(did), "lifetime": seconds}, "\n".join([f"{did} {text}.", *lines]))

@@ -16,7 +16,9 @@ from kestrel.model.names import Did
 @cli.command()
 @click.argument("did", type=DID, metavar="[DID]", required=False)
 @click.option("--undo", is_flag=True, help="Cancel the erasure, and state the rules that it ended again.")
-@click.option("--list", "listing", is_flag=True, help="Only show the erasures under way: yours, or that of the DID.")
+@click.option(
+    "--list", "listing", is_flag=True, help="Only show the erasures under way: yours, or a DID's and its members'."
+)
 @click.option("--account", help="With --list: whose erasures.")
 @click.option("--dry-run", is_flag=True, help="Show what would go and which rules would end, and change nothing.")
 @yes_option
@@ -32,7 +34,7 @@ def erase(did: Did | None, undo: bool, listing: bool, account: str | None, dry_r
         raise click.UsageError("--dry-run goes with neither --undo nor --list.")
     client = connect()
     if listing or not did:
-        query = {"did": str(did)} if did else {"account": account or client.whoami()}
+        query = {"did": str(did), "beneath": True} if did else {"account": account or client.whoami()}
         output.listing(
             client.stream("GET", "/v1/erasures", query=query),
             ["did", "cause", "stage", "next step", "waits for"],
@@ -85,7 +87,10 @@ def _undo(did: Did) -> None:
         lines += threats
     else:
         lines = [f"{did} will not be erased." if undone["cancelled"] else f"{did} was not being erased."]
-    output.show(undone, "\n".join(lines + [f"Rule {rule} is back." for rule in undone["restored_rules"]]))
+    for rule in undone["restored_rules"]:
+        endless = f' Its "delete after" had run out, so it has no end now. See: kestrel rule update {rule} --lifetime'
+        lines.append(f"Rule {rule} is back.{endless * (rule in undone.get('endless_rules', ()))}")
+    output.show(undone, "\n".join(lines))
     for refusal in undone["refused_rules"]:
         output.warn(f"Could not state again the rule for {refusal}")
     if threats or undone["refused_rules"]:

@@ -91,7 +91,9 @@ def report(placed: Placement, headline: str, dry_run: bool, wait: bool, timeout:
 @rule.command()
 @click.argument("did", type=DID, metavar="DID")
 @sentence_argument
-@click.option("--lifetime", type=DURATION_TEXT, help="End the rule after this long. The last copy stays.")
+@click.option(
+    "--lifetime", type=DURATION_TEXT, help="End the rule after this long. The last copy stays, except in scratch."
+)
 @click.option("--ask-approval", is_flag=True, default=None, help="Wait for that even if no store requires it.")
 @term_options
 def add(did: Did, sentence: str | None, wait: bool, timeout: timedelta | None, yes: bool, **options: Any) -> None:

@@ -22,6 +22,7 @@ class Cause(StrEnum):
     LIFETIME = "lifetime"
     DELETE_AFTER = "delete after"
     HELD = "held"
+    SCRATCH = "scratch"  # A mark gives it, by a right of its own. It is stored and listed as a held copy's.
     WITH_DATASET = "with its dataset"
     WRITE_OFF = "write-off"  # It ends only the file's place in datasets and rules.
     NEVER_ARRIVED = "never arrived"
@@ -51,7 +52,7 @@ class Tenure(NamedTuple):
 
 
 class Cover(NamedTuple):
-    """A live rule on the subject or above it."""
+    """A live rule on the subject or above it, or one that a subscription has yet to make there."""
 
     id: int
     uuid: UUID
@@ -63,8 +64,11 @@ class Cover(NamedTuple):
     by_upload: bool = False
     draining: bool = False  # A drain's own rule only carries the file away, and ends by itself with the file.
     since: int = 0  # When it passed to its account, in the sequence of orders and rights.
+    awaited_by: str | None = None  # That subscription's name. Such a rule has no ids yet.
 
     def __str__(self) -> str:
+        if self.awaited_by is not None:
+            return f"the rule that {self.account_name}'s subscription {self.awaited_by} owes to {self.target}"
         return f"{'locked ' * self.locked}rule {self.uuid.hex} of {self.account_name} on {self.target}"
 
 
@@ -105,7 +109,7 @@ class Verdict(NamedTuple):
 def judge(subject: Subject, order: Order) -> Verdict:
     if void := _lost_right(subject, order) or _wrong_state(subject, order):
         return Verdict(void)
-    rules = [str(rule) for rule in subject.rules if _rule_keeps(rule, order)]
+    rules = [str(rule) for rule in subject.rules if _rule_keeps(rule, subject, order)]
     parents = [f"{one.name}, which holds it{why}" for one in subject.parents if (why := _parent_keeps(one, order))]
     write_off = [WRITTEN_OFF] if _write_off_keeps(subject, order) else []
     came_back = [CAME_BACK] if order.serial < (subject.once_written_off or -math.inf) else []
@@ -149,7 +153,7 @@ def rules_ended(subject: Subject, order: Order) -> list[Cover]:
     """The rules that an erasure ends when it begins. It waits for all others."""
     if judge(subject, order).void:
         return []
-    own = (rule for rule in subject.rules if rule.did == subject.id and not rule.locked)
+    own = (rule for rule in subject.rules if rule.did == subject.id and not rule.locked and rule.id)
     return [rule for rule in own if would_end(order, rule.account, rule.since, rule.by_upload)]
 
 
@@ -197,7 +201,7 @@ def _lost_right(subject: Subject, order: Order) -> str | None:
     giver, owners = order.giver, subject.owners(order.serial)
     if not giver.account:
         return "an earlier version of Kestrel did not record who asked for it, or what it must wait for"
-    if not giver.active:
+    if not giver.active and order.cause is not Cause.SCRATCH:
         return f"the account {giver.name}, which asked for it, is no longer active"
     if not giver.admin and giver.account not in owners:
         return f"the account {giver.name} has not been the owner of {subject.name}, or an administrator, since it asked"
@@ -205,7 +209,8 @@ def _lost_right(subject: Subject, order: Order) -> str | None:
         return f"{subject.name} has had another owner since it was asked for"
     if order.serial in subject.withdrawn:
         how = "uploaded again, or attached to a dataset of its owner,"
-        return f"{subject.name} has been {'kept' if order.cause is Cause.WITH_DATASET else how} since it was asked for"
+        kept = order.cause in (Cause.WITH_DATASET, Cause.SCRATCH)
+        return f"{subject.name} has been {'kept' if kept else how} since it was asked for"
     return None
 
 
@@ -225,7 +230,10 @@ def _wrong_state(subject: Subject, order: Order) -> str | None:
     return None
 
 
-def _rule_keeps(rule: Cover, order: Order) -> bool:
+def _rule_keeps(rule: Cover, subject: Subject, order: Order) -> bool:
+    if rule.awaited_by is not None:  # It keeps no more than it would if it had been made.
+        ended = rule.did == subject.id and would_end(order, rule.account, rule.since, rule.by_upload)
+        return not ended and order.cause is not Cause.WRITE_OFF
     if order.cause is Cause.WRITE_OFF:  # Its purpose is to let rules be satisfied without the file.
         return not order.giver.admin and not rule.draining and (rule.locked or rule.account != order.account)
     return not rule.draining

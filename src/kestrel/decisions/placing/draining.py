@@ -31,12 +31,14 @@ def for_last_copies(
 ) -> dict[str, float]:
     """Ever wider expressions, each with the largest file for which it has room. The last takes any.
 
-    They change their medium, or go to a cache that could never evict them, only if nothing else has room.
+    They enter scratch space, change their medium, or go to a cache that could never evict them, only if nothing else
+    has room.
     """
     open_to = [
         one for id_ in grid.index.matching(destination) if (one := grid.stores[id_]).takes_rules and not one.draining
     ]
-    drawbacks = {store.name: (store.tape != source.tape, store.cache) for store in open_to}
+    scratch = () if source.id in grid.scratch_stores else grid.scratch_stores
+    drawbacks = {store.name: (store.id in scratch, store.tape != source.tape, store.cache) for store in open_to}
     rooms = {store.name: -1 if store.is_full(now) else free.get(store.id, math.inf) for store in open_to}
     choices = {}
     for worst in sorted(set(drawbacks.values()))[:-1]:

@@ -140,6 +140,7 @@ def choose_guard(
         return (
             -_worth(file, replica, one, grid),
             _is_held_up(file, one.id, grid),
+            one.id in grid.scratch_stores,
             grid.network[replica.store, one.id].cost,
             one.id in crowded,
             one.attributes.get("continent") != home,

@@ -19,10 +19,12 @@ from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.erasure import erasures, forecast, held
 from kestrel.catalogue.erasure.erasures import Erasure, Undone
 from kestrel.catalogue.erasure.held import HeldFile, HeldPage, HeldTotal, Selection
-from kestrel.catalogue.names import homes, parts
-from kestrel.catalogue.names.dids import Author
+from kestrel.catalogue.names import dids, homes, parts
+from kestrel.catalogue.names.dids import Author, Entry
 from kestrel.catalogue.people import accounts
 from kestrel.model.cells import home_of
+from kestrel.model.errors import KestrelError
+from kestrel.model.files import DidKind
 from kestrel.model.names import Did, parse_did
 from kestrel.model.sums import folded
 from kestrel.net.clock import clock
@@ -40,6 +42,10 @@ class ErasureFilter(Input):
     account: str | None = None
     did: str | None = None
     beneath: bool = False  # With `did`, also those of what is in it.
+
+
+class Threatened(Input):
+    dids: Annotated[list[str], Meta(max_length=PAGE)]
 
 
 class Whose(Input):
@@ -70,7 +76,22 @@ async def erase(call: Call, scope: str, name: str, query: Erasing) -> Erasure:
 async def undo_erasure(call: Call, scope: str, name: str) -> Undone:
     """The rules that the erasure ended are stated again, under their old ids."""
     work = partial(erasures.undo, did=Did(scope, name), author=call.author)
-    return await rule_cells.change(call, Did(scope, name), work)
+    undone = await rule_cells.change(call, Did(scope, name), work)
+    undone.threats = [*undone.threats, *await _threats_beneath(call, Did(scope, name))]
+    return undone
+
+
+async def _threats_beneath(call: Call, did: Did) -> list[str]:
+    """Asked after the commit, so that no long search or distant cell can cost the undo."""
+
+    async def as_found(_: Tx, entry: Entry) -> Entry:
+        return entry
+
+    try:
+        entry = await rule_cells.about(call, did, as_found)
+        return [] if entry.kind is DidKind.FILE else await forecast.to_keep(call.context.db, entry.id, str(did))
+    except KestrelError as error:
+        return [f"What is in {did} could not be checked: {error.message} See: kestrel erase --list {did}"]
 
 
 @route("GET", "/v1/erasures", Who.USER)
@@ -117,6 +138,19 @@ async def _erasures_of(call: Call, did: Did, *, beneath: bool) -> AsyncIterator[
     for cell in await parts.where(db, ids[:1]) if beneath else ():
         async for some in forecast.all_beneath(db.cell(cell), ids[0]):
             yield await described(some)
+
+
+@route("POST", "/v1/threats", Who.USER)
+async def list_threats(call: Call, body: Threatened) -> list[str]:
+    """In words: what will erase these DIDs themselves, and how to cancel that. It changes nothing."""
+
+    async def there(tx: Tx, names: list[Did]) -> dict[Did, list[str]]:
+        entries = await dids.find_part(tx, names)
+        found = await forecast.threats(tx, await forecast.near(tx, [entry.id for entry in entries.values()]))
+        return {did: forecast.in_words(str(did), found.get(entry.id, [])) for did, entry in entries.items()}
+
+    told = await homes.read(call.context.db, list(dict.fromkeys(map(parse_did, body.dids))), there)
+    return [line for lines in told.values() for line in lines]
 
 
 async def _account(tx: Tx, name: str | None) -> int | None:

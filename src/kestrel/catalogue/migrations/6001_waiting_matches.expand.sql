@@ -1,0 +1,1 @@
+SELECT index_later('matches_waiting', 'matches', '(did) WHERE due IS NOT NULL');
