@@ -5,6 +5,7 @@ scheduled -> waiting (for other rules) <-> window (in which to undo it) -> final
 
 from collections.abc import Callable, Collection, Mapping, Sequence
 from datetime import datetime, timedelta
+from itertools import chain
 from typing import NamedTuple
 from uuid import UUID
 
@@ -265,16 +266,18 @@ async def of(tx: Tx, ids: list[int]) -> list[Erasure]:
     """With those that a "delete after" or a mark will begin. Ask at the DIDs' home, whose dates alone count."""
     standing = await orders.in_force(tx, await subjects.load(tx, ids))
     own = await describe(tx, await tx.rows(SQL.of_dids, ids, tx.grid[ERASURE_WINDOW]))
-    by_marks = [
-        Erasure(one.name, DidKind.FILE, await tx.value(SQL.account_name, one.order.account), Cause.HELD, "scheduled",
-                await tx.now() + one.after, [], [])
-        for some in (await forecast.threats(tx, ids) if tx.grid[SCRATCH].times else {}).values() for one in some if one.after
-    ]  # fmt: skip
-    return (
-        own
-        + by_marks
-        + await _foretold(tx, [rule for given in standing.values() for rule in given if isinstance(rule, UUID)])
-    )
+    erasing = [rule for given in standing.values() for rule in given if isinstance(rule, UUID)]
+    return own + await _by_marks(tx, ids) + await _foretold(tx, erasing)
+
+
+async def _by_marks(tx: Tx, ids: list[int]) -> list[Erasure]:
+    """Those that the next sweep will schedule."""
+    found = []
+    for one in chain(*(await forecast.threats(tx, ids)).values()) if tx.grid[SCRATCH].times else ():
+        if one.after:
+            account, due = await tx.value(SQL.account_name, one.order.account), await tx.now() + one.after
+            found.append(Erasure(one.name, DidKind.FILE, account, Cause.HELD, "scheduled", due, [], []))
+    return found
 
 
 async def page_by_rules(
