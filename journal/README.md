@@ -90,6 +90,7 @@ with its present status. The rest is as of its time, and [docs/](../docs/archite
 - [Draining a store](draining.md)
 - [Heirs, and one planner](heirs.md)
 - [Each rule stores its number of tapes](number-of-tapes.md)
+- [A scratch mark erases only what the owner sent there](scratch-origins.md)
 - [Weights, shared files, slips and shortfalls](rule-figures.md)
 - [Were locked replicas deleted under overload?](reports-of-p4.md)
 

@@ -136,7 +136,7 @@ def choose_guard(
         if store.id not in free or free[store.id] - file.bytes >= LEFT_FREE * (store.limit or 0)
     )
 
-    def rank(one: Store) -> tuple[int, bool, int, bool, bool, int]:
+    def rank(one: Store) -> tuple[int, bool, bool, int, bool, bool, int]:
         return (
             -_worth(file, replica, one, grid),
             _is_held_up(file, one.id, grid),
