@@ -225,8 +225,9 @@ async def test_a_stores_mark_erases_only_what_the_owner_sent_there(rig, way):
         await rig.db.run(partial(remove_rule, uuid=rule, author=Author(1, admin=True)))
     await expirer.end_moves(rig.db)
     await after(rig, 2)
-    await wait_months(rig)
-    assert list(rig.on_disk("f")) == ([] if way in SENT else ["B"])
+    await after(rig, 4)
+    state = await sql(rig, "SELECT state::text FROM all_dids WHERE name = 'f'")
+    assert state == [("erased" if way in SENT else "registered",)]
     assert await sql(rig, "SELECT sent FROM scratch_origins") == ([] if way in SENT else [(False,)])
     if way not in SENT:
         await rig.set("erasure.scratch", "scope:t=1d")

@@ -111,7 +111,8 @@ async def test_no_delete_after_erases_what_a_rule_in_doubt_keeps(world, api, his
         await world.rig(1).db.run(partial(mending._make_alike, ids=[world.ids["d"]], furthest=2))
     await a_year_passes(world)
     assert await world.exists("d") and await world.exists("f")
-    assert await sql(world.rig(1), "SELECT by_upload FROM rules WHERE NOT ended") == [(False,)]
+    back = [(False,)] * (due == "before the upgrade")  # The rule whose "delete after" had run out, and has lapsed.
+    assert await sql(world.rig(1), "SELECT by_upload FROM rules WHERE NOT ended") == [(False,), *back]
 
 
 @pytest.mark.parametrize("undone", [False, True])
