@@ -24,6 +24,21 @@ A promoted holder hides its own commits until they are confirmed, or their sessi
 
 `tests/unit/test_marks_model.py` tries every order of these steps, with the product's own decision, and finds a breach when any one is left out. With all faults at once it has 1.9 million states, and found [a bug in the naming](bugs/standby-steps-back-while-it-is-named.md).
 
+## Only once the primary is gone
+Step 3 was wrong. A standby shows a commit once it has replayed it, and the primary only once the committing process has woken. A primary that was merely slow then [took answers back](bugs/standby-ahead-of-the-primary.md).
+The model missed it, since a commit there shows at the primary as it is confirmed.
+
+| Option | Outcome. None but the last was built |
+|---|---|
+| Decline a file whose row the primary's last snapshot does not see | It misses deleted rows, such as a replica's, and a packed file has no row of its own |
+| Decline unless that snapshot sees every replayed commit | Each fence is a commit, so it would nearly always decline |
+| Read again at the primary after a slow fence | It narrows the gap. One committing process can stand still while fences pass |
+| Keep the token's version with the token | It mends that cache, and no other answer |
+| Ask only when that primary can give no later answer | Chosen |
+
+The holder must have no connection to a primary. After the work, either it leads, or the third server refuses connections or is in recovery.
+So a look-up waits for the promotion if the primary's machine is frozen, cut off or without power.
+
 ## What the prototype lacked
 - **Disks that step back.** With nodes' names in the mark, a witness that forgot the removal vouched for a replaced holder. The mark names each server's start instead, and is written again when a standby reconnects.
 - **WAL that ends inside a record** is never replayed to its end. The startup process's wait event looks like proof that it has done all it can, but it is the same while that process is merely not scheduled.
@@ -31,7 +46,7 @@ A promoted holder hides its own commits until they are confirmed, or their sessi
 - **Where the mark lies.** A table would be in one database, and be replaced by a restore. A comment on the database `postgres` is in a table that all share.
 
 ## Measured
-With the primary killed at K = 100, the slowest look-up took 0.61 s, where it had taken over 4 s. At K = 20, through the proxy, it took 0.46 s. With the primary paused and no load, the first took 0.25 s and the next 0.03 s.
+With the primary killed at K = 100, the slowest look-up took 0.61 s, where it had taken over 4 s. At K = 20, through the proxy, it took 0.46 s. Both are from before the change above.
 The first pays for new connections to both standbys. And the load's look-ups share their connections with writes that are held, so they wait for handshakes: its 99th percentile of lateness was 0.38 s. A busy API process now makes one look-up at the standbys every 2 s, and drops the answer, so it has its connections and plans. That has not been timed by itself.
 We had guessed that SCRAM's 4,096 rounds stall a process that reconnects. They cost 1.8 ms a connection, and were left.
 

@@ -167,7 +167,7 @@ def test_look_ups_go_on_without_the_primary_and_show_the_last_write(cluster, tmp
         stack.enter_context(no_failover(cluster, primary, standby))
         if inside_a_record:
             stack.enter_context(cut_inside_a_record(nodes, primary, standby))
-        stack.enter_context(cluster.paused(primary))
+        cluster.kill(primary)
         with ThreadPoolExecutor(1) as thread:
             waiting = thread.submit(look_up, anonymous.with_token(new), name)
             assert not wait([waiting], 1).done
@@ -215,12 +215,32 @@ def test_a_standby_that_was_replaced_unawares_answers_no_look_up(cluster, tmp_pa
     root, receiver = Http(cluster.url, cluster.ca_file, cluster.client.token()), nodes.child(standby, "walreceiver")
     with ExitStack() as stack, ThreadPoolExecutor(1) as thread:
         receiver.suspend()
-        stack.callback(receiver.resume)
+        stack.callback(resume_if_there, receiver)
         name = upload(cluster, tmp_path)
         assert nodes.view().synchronous == spare
-        with no_failover(cluster, primary, spare), cluster.paused(primary):
+        with no_failover(cluster, primary, spare):
+            cluster.kill(primary)
+            receiver.terminate()  # Before it reads what has waited for it.
+            receiver.resume()
             assert not wait([waiting := thread.submit(look_up, root, name)], 2).done
         assert name in waiting.result().text and waiting.result().ok
+    nodes.settle()
+
+
+@pytest.mark.parametrize("connected", [True, False], ids=["the standby follows", "the standby has hung up"])
+def test_no_standby_answers_for_a_primary_that_is_only_paused(cluster, tmp_path, connected):
+    """That may still hide a commit that the standby shows, and would then take an answer back."""
+    name, root = upload(cluster, tmp_path), Http(cluster.url, cluster.ca_file, cluster.client.token())
+    nodes, primary, standby, _ = marked(cluster)
+    with ThreadPoolExecutor(1) as thread, no_failover(cluster, primary, standby), ExitStack() as stack:
+        replica = stack.enter_context(psycopg.connect(nodes.admin_url(standby), autocommit=True))
+        receiver = nodes.child(standby, "walreceiver")
+        stack.enter_context(cluster.paused(primary))
+        if not connected:
+            receiver.terminate()
+            wait_until(lambda: not replica.execute("SELECT FROM pg_stat_wal_receiver").rowcount, every=0.01)
+        assert not wait([waiting := thread.submit(look_up, root, name)], 2).done
+    assert name in waiting.result().text and waiting.result().ok
     nodes.settle()
 
 
@@ -230,6 +250,7 @@ def test_look_ups_go_on_through_a_failover_of_the_cell_that_has_the_directory(st
     cluster.cli("restart", "api")  # It forgets where they are.
     _, primary, standby, _ = marked(cluster)
     root = Http(cluster.url, cluster.ca_file, cluster.client.token())
-    with no_failover(cluster, primary, standby), cluster.paused(primary):
+    with no_failover(cluster, primary, standby):
+        cluster.kill(primary)
         assert all(name in look_up(root, name, timeout=20).text for name in names)
         assert look_up(root, "never-made", timeout=20).status_code == 404

@@ -1586,6 +1586,11 @@ MUTATIONS = {
         "row := await connection.fetchrow(_REPLAYED)",
         "launcher/test_callers.py::test_look_ups_go_on_without_the_primary_and_show_the_last_write",
     ),
+    "standby-answers-for-a-paused-primary": skipping(
+        "catalogue/db/standbys.py",
+        "not await node.has_stopped_leading()",
+        "launcher/test_callers.py::test_no_standby_answers_for_a_primary_that_is_only_paused",
+    ),
     "node-with-a-hole-serves": Mutation(
         "launcher/ha/holes.py",
         "elif primary.name not in alike:",

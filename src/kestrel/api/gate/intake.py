@@ -115,8 +115,9 @@ class Intake:
             await asyncio.sleep(REVIEW_EVERY)
             now = time.monotonic()
             for (_, cell, _), line in self._lines.items():
-                if self._context.at(max(cell, 0)).db.may_be_failing_over:
-                    line.excuse()
+                cells = {0, *self._context.db.grid.cells} if cell == _SEVERAL else {max(cell, 0)}
+                if any(self._context.db.cell(one).may_be_failing_over for one in cells):
+                    line.excuse(now)
                 else:
                     line.review(now)
             self.swamped = any(line.is_swamped(now) for line in self._lines.values())

@@ -53,6 +53,7 @@ class Line:
         self._held: dict[Hashable, int] = {}
         self._queues: dict[tuple[Hashable, bool], deque[Place]] = {}  # By party, and by whether they are patient.
         self._swamped_until, self._slow_since = -math.inf, math.inf
+        self._excused_at = -math.inf
 
     def is_swamped(self, now: float) -> bool:
         return now < self._swamped_until
@@ -88,7 +89,7 @@ class Line:
             if (verdict := place.verdict) and not verdict.done():
                 verdict.set_result(True)  # Whatever of its call still waits goes on without a place.
             return
-        if timed:
+        if timed and place.since > self._excused_at:
             took, aim = now - place.since, self._aim()
             # One stall says little of the next calls.
             self._usual += (min(took, 2 * self._usual + aim) - self._usual) / (self.width if took > self._usual else 10)
@@ -119,9 +120,9 @@ class Line:
                 if not queue:
                     del self._queues[key]
 
-    def excuse(self) -> None:
-        """Its waits so far say nothing of the load."""
-        self._slow_since, self._usual = math.inf, 0.0
+    def excuse(self, now: float) -> None:
+        """Its waits so far say nothing of the load, nor do the stays of those who are inside."""
+        self._slow_since, self._usual, self._excused_at = math.inf, 0.0, now
 
     def _wait_behind(self, calls: int) -> float:
         """In seconds. A line whose calls are quick widens as they pass."""

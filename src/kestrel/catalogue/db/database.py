@@ -323,11 +323,24 @@ class Database:
 
         `same_as` is the name under which another has exported its view.
         """
+        async with self._reaching(math.inf) as connection, self._view(connection, same_as) as tx:
+            yield tx
+
+    async def read_unpinned(self, work: Work[T]) -> T:
+        """Like `read`, in a `snapshot` of its own. The work must limit its own time."""
+
+        async def attempt() -> T:
+            async with self.pool.borrow(math.inf, repeatable=lambda: True) as connection, self._view(connection) as tx:
+                return await work(tx)
+
+        return await self._persist(attempt)
+
+    @asynccontextmanager
+    async def _view(self, connection: asyncpg.Connection, same_as: str | None = None) -> AsyncIterator[Tx]:
         shared = f"; SET TRANSACTION SNAPSHOT '{same_as}'" if same_as else ""
-        async with self._reaching(math.inf) as connection:
-            await self._begin(connection, UNPINNED.format(f"ISOLATION LEVEL REPEATABLE READ{shared}"))
-            yield Tx(connection, self.grid, self.name, self.glance)
-            await connection.execute(f"{FENCE}; COMMIT; RESET transaction_timeout")
+        await self._begin(connection, UNPINNED.format(f"ISOLATION LEVEL REPEATABLE READ{shared}"))
+        yield Tx(connection, self.grid, self.name, self.glance)
+        await connection.execute(f"{FENCE}; COMMIT; RESET transaction_timeout")
 
     async def await_fence(self) -> None:
         """Waits until the catalogue can commit, however long that takes, and however busy the pool is."""

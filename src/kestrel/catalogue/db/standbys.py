@@ -1,6 +1,7 @@
-"""Look-ups go on while the primary is silent, from the standby that has every acknowledged write.
+"""Look-ups go on once the primary is gone, from the standby that has every acknowledged write.
 
 That standby's word and a witness's take the place of the fence: see `decisions/nodes/marks.py`.
+A standby shows a commit before the primary does. So it must not answer while that primary could give a later answer.
 """
 
 import asyncio
@@ -32,6 +33,7 @@ _REHEARSED_EVERY, _BUSY = 2.0, 40  # If so many batches of look-ups have come in
 _SAYS = f"SELECT {marks.RUN}, {ERA}, NOT pg_is_in_recovery(), {marks.READ}"
 _REPLAYED = """SELECT (pg_last_wal_receive_lsn() - '0/0')::bigint, (pg_last_wal_replay_lsn() - '0/0')::bigint
     WHERE pg_is_in_recovery()"""
+_FOLLOWS = "SELECT EXISTS (SELECT FROM pg_stat_wal_receiver)"
 
 
 class Declined(Exception):
@@ -56,6 +58,17 @@ class _Node:
             await self._await_replay(connection)
         [(run, era, leads, comment)] = await connection.fetch(_SAYS)  # By itself, since its snapshot must be later.
         return Word(run, era, leads, marks.parse(comment))
+
+    async def has_stopped_leading(self) -> bool:
+        """Silence proves nothing. A server that starts again shows all its earlier commits."""
+        try:
+            connection = await asyncpg.connect(self._url, timeout=_DEADLINE)
+        except (ConnectionRefusedError, asyncpg.CannotConnectNowError):
+            return True
+        try:
+            return bool(await connection.fetchval("SELECT pg_is_in_recovery()", timeout=_DEADLINE))
+        finally:
+            connection.terminate()
 
     async def _await_replay(self, connection: asyncpg.Connection) -> None:
         goal, last, ask_at = None, None, math.inf
@@ -98,18 +111,18 @@ class Standbys:
     async def either(
         self, at_primary: Callable[[], Awaitable[T]], work: Callable[[asyncpg.Connection], Awaitable[T]]
     ) -> T:
-        """What the primary says, or if that is silent, what `work` reads at a standby."""
+        """What the primary says, or if that is gone, what `work` reads at a standby."""
         self._rehearse_if_due(work)
         first = None if self._detour else asyncio.ensure_future(at_primary())
         try:
-            fences, pause = -1, _AGAIN
+            fences, pause, hedge = -1, _AGAIN, HEDGE + 3 * self._primary.round_trip
             while first and not first.done() and fences != (fences := self._fences()):
-                await asyncio.wait([first], timeout=HEDGE + 3 * self._primary.round_trip)
+                await asyncio.wait([first], timeout=hedge)
             while not (first and first.done() and (pause >= _LONGEST_PAUSE or not _found_it_away(first))):
                 self._detour = self._detour or asyncio.create_task(self._take_detour())
-                self._leave(second := asyncio.ensure_future(self._read(work)))
+                self._leave(second := asyncio.ensure_future(self._stand_in(work)))
                 racing = [second, first] if first and not first.done() else [second]
-                await asyncio.wait(racing, return_when=asyncio.FIRST_COMPLETED)
+                await asyncio.wait(racing, timeout=None if first else hedge, return_when=asyncio.FIRST_COMPLETED)
                 if second.done() and not isinstance(second.exception(), _TROUBLE):
                     self.answered_at = time.monotonic()
                     return second.result()
@@ -161,7 +174,26 @@ class Standbys:
         for node in self._nodes if not self._detour else ():
             node.pool.drop_idle()
 
-    async def _read(self, work: Callable[[asyncpg.Connection], Awaitable[T]]) -> T:
+    async def _stand_in(self, work: Callable[[asyncpg.Connection], Awaitable[T]]) -> T:
+        with for_everyone():
+            pair = self._pair = self._pair or await self._find_pair()
+            try:
+                async with pair[0].pool.borrow(_DEADLINE) as connection:
+                    follows = await connection.fetchval(_FOLLOWS)
+            except _TROUBLE:
+                self._pair = None
+                raise
+        if follows:
+            raise Declined
+        result, (holder, witness), promoted = await self._read(work)
+        # Only now, so that it covers every commit that the work has seen. A promoted holder confirms no more fences.
+        for node in () if promoted else set(self._nodes) - {holder, witness}:
+            if not await node.has_stopped_leading():
+                raise Declined
+        return result
+
+    async def _read(self, work: Callable[[asyncpg.Connection], Awaitable[T]]) -> tuple[T, tuple[_Node, _Node], bool]:
+        """The result, the pair that stands for it, and whether the holder leads."""
         with for_everyone():
             holder, witness = self._pair = self._pair or await self._find_pair()
             self._leave(seen := asyncio.ensure_future(witness.ask()))
@@ -176,7 +208,7 @@ class Standbys:
             except _TROUBLE:
                 self._pair = None
                 raise
-        return result
+        return result, (holder, witness), after.leads
 
     async def _find_pair(self) -> tuple[_Node, _Node]:
         self._nodes = self._nodes or [_Node(self._primary, self._url, server) for server in servers_in(self._url)]

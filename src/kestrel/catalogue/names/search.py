@@ -381,18 +381,18 @@ async def _born_at(db: Database, search: Search) -> AsyncIterator[list[asyncpg.R
             await tx.connection.execute("ROLLBACK TO probing")
         return await rows(tx, _Statement(search, tx.grid, packed, leading))
 
+    async def timed_page(tx: Tx) -> list[asyncpg.Record]:
+        await tx.execute(f"SET LOCAL statement_timeout = '{PATIENCE}s'")
+        try:
+            return await page(tx)
+        except asyncpg.QueryCanceledError:
+            raise RequestTooLarge(f"The search took over {PATIENCE} s. Narrow it by the start of the name.") from None
+
     if search.only_names:
         yield await db.read(lambda tx: rows(tx, _Statement(search, tx.grid)))
         return
     while True:
-        async with db.snapshot() as tx:  # Only the planner can tell which index suits these values.
-            await tx.execute(f"SET LOCAL statement_timeout = '{PATIENCE}s'")
-            try:
-                found = await page(tx)
-            except asyncpg.QueryCanceledError:
-                raise RequestTooLarge(
-                    f"The search took over {PATIENCE} s. Narrow it by the start of the name."
-                ) from None
+        found = await db.read_unpinned(timed_page)  # Only the planner can tell which index suits these values.
         yield found
         if len(found) < PAGE:
             return
