@@ -23,7 +23,7 @@ async def test_a_change_is_judged_by_the_use_in_all_cells(world, full, api):
         assert "Not enough quota" in refusal.text
     await world.rigs[0].set_quota("B|C", 110)
     answers = [await api("PUT", f"/v1/rules/{full.hex}", {"copies": 2, "dry_run": dry}) for dry in (True, False)]
-    assert answers[0] == answers[1]
+    assert answers[0].pop("seen") and answers[0] == answers[1]
 
 
 async def test_an_account_over_its_limit_gets_no_store_for_empty_data(world, full, api):
