@@ -28,6 +28,7 @@ UNLIKE = {
     "example",
     "before",
     "next",
+    "seen",
 }  # In any two runs.
 _LIMIT = "/accounts/ada/limits/global/*"
 _OWED = """SELECT DISTINCT ARRAY[d.name, s.name]
