@@ -1,11 +1,16 @@
 """kestrel:// through fsspec, on a running cluster."""
 
+import io
+import multiprocessing
 import os
 import pickle
+from datetime import UTC, datetime, timedelta
 from uuid import uuid4
 
 import fsspec
 import pytest
+
+from kestrel.model.errors import ServiceUnavailable
 
 CLUSTER = {
     "grid": """
@@ -114,3 +119,72 @@ def test_a_file_that_was_read_and_has_been_erased_no_longer_exists(cluster, fs, 
     cluster.wait_until(lambda: not fsspec.filesystem("kestrel", skip_instance_cache=True).exists(f"demo/{name}"))
     monkeypatch.setattr("kestrel.client.filesystem.FRESH_FOR", 0)
     assert not fs.exists(f"demo/{name}")
+
+
+def test_a_forked_worker_has_its_own_connections_threads_and_locks(fs, name):
+    def work():
+        assert not set(map(id, fs._reader._stores._handles.own.values())) & inherited
+        fs._slot.cache_clear()  # So it asks the API too.
+        assert fs.cat_ranges([path], [10], [20], on_error="raise") == [fs.cat_file(path, 10, 20)] == [DATA[10:20]]
+
+    path = f"demo/{name}"
+    assert fs.cat_ranges([path], [0], [5]) == [fs.cat_file(path, 0, 5)]
+    inherited = set(map(id, fs._reader._stores._handles.own.values()))
+    with fs._api._logging_in.own:  # As when another thread signs in just then.
+        (worker := multiprocessing.get_context("fork").Process(target=work, daemon=True)).start()
+    worker.join(120)
+    assert inherited and worker.exitcode == 0 and fs.cat_file(path, 5, 9) == DATA[5:9]
+
+
+def test_an_open_file_is_pickled_and_cached_in_blocks(fs, name):
+    with fs.open(f"demo/{name}") as file:
+        assert pickle.loads(pickle.dumps(file)).read() == DATA
+    with fsspec.open(f"blockcache::kestrel://demo/{name}") as file:
+        assert file.read(10) == DATA[:10]
+
+
+def test_get_delivers_only_checked_bytes(cluster, fs, name, tmp_path, monkeypatch):
+    def damage(store):
+        with at(cluster, store, name).open("r+b") as copy:
+            copy.write(bytes([DATA[0] ^ 1]))
+
+    monkeypatch.setattr(fs, "blocksize", 1000)
+    monkeypatch.setattr(fs._reader, "report", list)  # Or the copies would be mended.
+    damage("NEAR")
+    fs.get_file(f"demo/{name}", local := tmp_path / "got" / "file", block_size=1000)
+    fs.get_file(f"demo/{name}", stream := io.BytesIO())
+    assert local.read_bytes() == stream.getvalue() == DATA
+    damage("FAR")
+    with pytest.raises(OSError, match="wrong bytes"):
+        fs.get(f"demo/{name}", str(local))
+    assert [one.read_bytes() for one in local.parent.iterdir()] == [DATA]
+
+
+@pytest.mark.parametrize("question", ["exists", "lexists", "isfile", "isdir", "glob", "find", "size"])
+def test_no_answer_is_not_an_absence(fs, name, monkeypatch, question):
+    def away(*_):
+        raise ServiceUnavailable("The API is away.")
+
+    monkeypatch.setattr(fs._api, "get", away)
+    with pytest.raises(ServiceUnavailable):
+        getattr(fs, question)(f"demo/{name}")
+
+
+def test_a_file_has_a_date_and_no_change_reports_success(fs, name):
+    path = f"demo/{name}"
+    assert abs(fs.modified(path) - datetime.now(UTC)) < timedelta(hours=1)
+    assert fs.modified(path) == fs.created(path)
+    for change in fs.mkdir, fs.makedirs, fs.mkdirs, fs.rmdir, fs.rm, fs.touch:
+        with pytest.raises(OSError, match="only reads"):
+            change(path)
+
+
+def test_a_file_that_is_no_data_is_known_by_its_first_letter(cluster, fs, tmp_path):
+    (folder := tmp_path / "table").mkdir()
+    for base in "_metadata", "part_0":
+        (folder / base).write_text(base)
+    cluster.client.upload(tmp_path, to="NEAR", dataset="demo:tables")
+    assert fs.cat("demo/tables/*") == {
+        "demo/tables/_demo~table~_metadata": b"_metadata",
+        "demo/tables/demo~table~part_0": b"part_0",
+    }

@@ -1,21 +1,31 @@
 """kestrel://SCOPE/NAME for fsspec, and so for uproot, Dask and pandas. It only reads.
 
 A dataset or container is a folder. Each file beneath it is SCOPE~NAME there, with ~ for each slash of its name.
+A _ comes first if its base name begins with _ or a dot, by which readers of tables know a file that is no data.
 """
 
 import errno
 import io
+import secrets
+import shutil
+import tempfile
 import time
 import zlib
 from concurrent.futures import ThreadPoolExecutor
-from functools import lru_cache
-from typing import Any, NamedTuple
+from datetime import UTC, datetime
+from email.utils import parsedate_to_datetime
+from functools import lru_cache, partial
+from pathlib import Path
+from typing import IO, Any, NamedTuple, NoReturn
 
+from fsspec.callbacks import DEFAULT_CALLBACK
 from fsspec.spec import AbstractBufferedFile, AbstractFileSystem
+from fsspec.utils import isfilelike
 
 from kestrel.client.client import Client
+from kestrel.client.per_process import PerProcess
 from kestrel.client.reading import TRIES, Copies, Piece, Reader
-from kestrel.client.stores import Facts
+from kestrel.client.stores import CHUNK, Facts, Moved
 from kestrel.client.transport import route
 from kestrel.model.errors import DataIdentifierNotFound, InvalidObject
 from kestrel.model.names import Did, checked_did
@@ -59,12 +69,12 @@ class KestrelFileSystem(AbstractFileSystem):  # type: ignore[misc]
         self._api = Client.at(url, **login) if url else Client.configured()
         self._reader = Reader(self._api, where=where, site=site)
         self._slot = lru_cache(FILES_KEPT)(lambda did: list[_Known]())
-        self._pool = ThreadPoolExecutor(AT_ONCE)
+        self._pool = PerProcess(partial(ThreadPoolExecutor, AT_ONCE))
 
     def _did(self, path: str) -> Did:
         path = self._strip_protocol(path)
         member = path.rpartition("/")[2]
-        scope, _, name = (member.replace("~", "/") if "~" in member else path).partition("/")
+        scope, _, name = (member.removeprefix("_").replace("~", "/") if "~" in member else path).partition("/")
         if not name:
             raise ValueError(f"kestrel://{path} names no file or dataset. Write it as kestrel://SCOPE/NAME.")
         try:
@@ -72,23 +82,57 @@ class KestrelFileSystem(AbstractFileSystem):  # type: ignore[misc]
         except InvalidObject as error:
             raise FileNotFoundError(errno.ENOENT, error.message, path) from None
 
+    def _shown(self, did: Did, path: str) -> Any:
+        try:
+            return self._api.get(route("dids", *did))
+        except DataIdentifierNotFound as error:
+            raise FileNotFoundError(errno.ENOENT, error.message, path) from None
+
     def info(self, path: str, **_: Any) -> Info:
         did, name = self._did(path), self._strip_protocol(path)
         if not (known := self._slot(did)) or known[0].at < time.monotonic() - FRESH_FOR:
-            try:
-                shown = self._api.get(route("dids", *did))
-            except DataIdentifierNotFound as error:
-                raise FileNotFoundError(errno.ENOENT, error.message, name) from None
-            if shown["type"] != "FILE":
+            if (shown := self._shown(did, name))["type"] != "FILE":
                 return {"name": name, "type": "directory", "size": 0}
             return _file_info(name, shown["bytes"], shown["adler32"])
         return _file_info(name, known[0].copies.bytes, known[0].copies.adler32)
+
+    def _type(self, path: str) -> str | None:
+        """fsspec's own tests take every failure for an absence."""
+        try:
+            self._did(path)
+        except (ValueError, FileNotFoundError):
+            return None
+        try:
+            return str(self.info(path)["type"])
+        except FileNotFoundError:
+            return None
+
+    def exists(self, path: str, **_: Any) -> bool:
+        return self._type(path) is not None
+
+    def isfile(self, path: str) -> bool:
+        return self._type(path) == "file"
+
+    def isdir(self, path: str) -> bool:
+        return self._type(path) == "directory"
+
+    def created(self, path: str) -> datetime:
+        return parsedate_to_datetime(self._shown(self._did(path), path)["created_at"])
+
+    def modified(self, path: str) -> datetime:
+        """A file's name stands for one content. A collection may have changed at any moment."""
+        return self.created(path) if self.info(path)["type"] == "file" else datetime.now(UTC)
+
+    def _refuse(self, path: str, *_: Any, **__: Any) -> NoReturn:
+        raise OSError(errno.EROFS, "kestrel:// only reads. To write, use `kestrel upload`", path)
+
+    mkdir = makedirs = rmdir = rm = rm_file = cp_file = put_file = mv = _refuse
 
     def ls(self, path: str, detail: bool = True, **_: Any) -> list[Info] | list[str]:
         found = [own := self.info(path)]
         if own["type"] == "directory":
             found = [
-                _file_info(f"{own['name']}/{one.did.replace(':', '~').replace('/', '~')}", one.bytes, one.adler32)
+                _file_info(f"{own['name']}/{_as_member(one.did)}", one.bytes, one.adler32)
                 for one in self._api.files(self._did(path))
             ]
         return found if detail else [one["name"] for one in found]
@@ -103,12 +147,36 @@ class KestrelFileSystem(AbstractFileSystem):  # type: ignore[misc]
         if max_gap is not None:
             raise NotImplementedError("max_gap is not supported.")
         starts, ends = (one if isinstance(one, list) else [one] * len(paths) for one in (starts, ends))
-        asked = [self._pool.submit(self.cat_file, *each) for each in zip(paths, starts, ends, strict=True)]
+        asked = [self._pool.own.submit(self.cat_file, *each) for each in zip(paths, starts, ends, strict=True)]
         return [one.result() if on_error == "raise" else one.exception() or one.result() for one in asked]
 
-    def _open(self, path: str, mode: str = "rb", **options: Any) -> "KestrelFile":
+    def get_file(
+        self, rpath: str, lpath: Any = None, callback: Any = DEFAULT_CALLBACK, outfile: Any = None, **_: Any
+    ) -> None:
+        """No byte arrives at its destination before all have passed the check."""
+        outfile = outfile or (lpath if isfilelike(lpath) else None)
+        if outfile is None and self.isdir(rpath):
+            Path(lpath).mkdir(parents=True, exist_ok=True)
+            return
+        callback.set_size(self._copies(did := self._did(rpath)).bytes)
+        if outfile is not None:
+            with tempfile.TemporaryFile() as whole:
+                self._read(did, whole, moved=callback.relative_update)
+                whole.seek(0)
+                shutil.copyfileobj(whole, outfile)
+            return
+        Path(lpath).parent.mkdir(parents=True, exist_ok=True)
+        part = Path(lpath).with_name(f".kestrel-{secrets.token_hex(8)}.part")
+        try:
+            with part.open("x+b") as whole:
+                self._read(did, whole, moved=callback.relative_update)
+            part.replace(lpath)
+        finally:
+            part.unlink(missing_ok=True)
+
+    def _open(self, path: str, mode: str = "rb", size: int | None = None, **options: Any) -> "KestrelFile":
         if mode != "rb":
-            raise OSError(errno.EROFS, "kestrel:// only reads. To write, use `kestrel upload`", path)
+            self._refuse(path)
         copies = self._copies(did := self._did(path))
         return KestrelFile(self, path, did, Facts(copies.bytes, int(copies.adler32, 16)), **options)
 
@@ -126,28 +194,37 @@ class KestrelFileSystem(AbstractFileSystem):  # type: ignore[misc]
         return copies
 
     def read_range(self, did: Did, start: int | None, end: int | None) -> tuple[bytes, set[str]]:
-        """The bytes, and the stores that sent them. A whole file is checked against its adler32."""
+        """The bytes, and the stores that sent them."""
+        senders = self._read(did, into := io.BytesIO(), start, end)
+        return into.getvalue(), senders
+
+    def _read(
+        self, did: Did, into: IO[bytes], start: int | None = None, end: int | None = None, moved: Moved = int
+    ) -> set[str]:
+        """Returns the stores that sent the bytes. A whole file is checked against its adler32."""
         began, copies = time.monotonic(), self._copies(did)
         facts = Facts(copies.bytes, int(copies.adler32, 16))
         start, end, _ = slice(start, end).indices(facts.size)
         if start >= end:
-            return b"", set()
-        into, whole = io.BytesIO(), end - start == facts.size
+            return set()
+        whole = end - start == facts.size
 
         def check(came: Facts | None) -> bool:
-            return not whole or (came.adler32 if came else zlib.adler32(into.getbuffer())) == facts.adler32
+            return not whole or (came.adler32 if came else _adler32_of(into)) == facts.adler32
 
-        piece, failures = Piece(facts.size, into, int, check, start, None if whole else end), list[str]()
+        piece, failures = Piece(facts.size, into, moved, check, start, None if whole else end), list[str]()
         for attempt in range(TRIES):
             if attempt:
                 time.sleep(0.5 * (attempt - 1))
                 self._reader.forgive()
                 copies = self._copies(did, since=began if attempt == 1 else time.monotonic())
+                if Facts(copies.bytes, int(copies.adler32, 16)) != facts:
+                    raise OSError(errno.ESTALE, f"{did} is now another file. Open it again.")
             outcome = self._reader.read(piece, copies.disks, patient=attempt > 1)
             self._reader.report((did, store) for store in outcome.suspects)
             if outcome.done:
                 self._demote(did, outcome.suspects)
-                return into.getvalue(), piece.senders
+                return piece.senders
             failures = outcome.failures or failures
         why = f"{'; '.join(reasons)}." if (reasons := failures + copies.away) else self._reader.why_none(copies)
         raise OSError(errno.EIO, f"{did} cannot be read. {why}")
@@ -159,6 +236,20 @@ class KestrelFileSystem(AbstractFileSystem):  # type: ignore[misc]
     def blame(self, did: Did, stores: set[str]) -> None:
         self._reader.report((did, store) for store in stores)
         self._demote(did, stores)
+
+
+def _adler32_of(file: IO[bytes]) -> int:
+    """It is left at its end."""
+    adler32 = zlib.adler32(b"")
+    file.seek(0)
+    while chunk := file.read(CHUNK):
+        adler32 = zlib.adler32(chunk, adler32)
+    return adler32
+
+
+def _as_member(did: str) -> str:
+    path = did.replace(":", "/")
+    return "_" * path.rpartition("/")[2].startswith(("_", ".")) + path.replace("/", "~")
 
 
 def _file_info(name: str, size: int, adler32: str) -> Info:

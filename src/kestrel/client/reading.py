@@ -29,6 +29,7 @@ from kestrel.model.names import Did, parse_did
 TRIES = 3  # Of all a file's copies, each after a new look-up, since URLs expire and replicas move.
 CRAWL = 500_000  # Bytes a second, below which another copy is tried. What has come is kept, so that costs little.
 HEADWAY = 64 << 10  # Bytes for which a broken answer earns another request.
+ROUND_TRIPS = 0.5  # Seconds of a request that say nothing of its store's speed.
 REMEMBERED_FOR = 60.0  # Seconds, in which a store that has crawled comes after the others.
 
 
@@ -98,6 +99,7 @@ class Reader:
         self._stores = Stores(api.profile.ca_file)
         self._silences: Counter[str] = Counter()
         self._crawls: dict[str, tuple[float, float]] = {}  # By store: until when it counts, and its bytes a second.
+        self._paces: dict[str, tuple[int, float]] = {}  # By store: bytes and seconds, since it was last judged.
         self.reported: set[tuple[Did, str]] = set()
 
     def close(self) -> None:
@@ -150,8 +152,7 @@ class Reader:
                 self._read_from(source, piece, patience, slowest, outcome)
             except StoreFailure as failure:
                 if isinstance(failure, TooSlow) and slowest > 1:
-                    now = time.monotonic()
-                    self._crawls[source.store] = now + REMEMBERED_FOR, max(1, had - piece.lacking) / (now - began)
+                    self._note_crawl(source, max(1, had - piece.lacking) / (time.monotonic() - began))
                     crawled.add(source.store)
                     again = [one for one in (*waiting, source) if one.store in crawled]
                     untried = [one for one in waiting if one.store not in crawled]
@@ -166,12 +167,26 @@ class Reader:
         until, speed = self._crawls.get(source.store, (0, 0))
         return speed if time.monotonic() < until else math.inf
 
+    def _note_crawl(self, source: Source, speed: float) -> None:
+        self._crawls[source.store] = time.monotonic() + REMEMBERED_FOR, speed
+
+    def _note_pace(self, source: Source, size: int, seconds: float) -> None:
+        """Of a finished request. Short ones are added up, since none of them lasts long enough to be given up."""
+        before = self._paces.pop(source.store, (0, 0.0))
+        size, seconds = before[0] + size, max(0, before[1] + seconds - ROUND_TRIPS)
+        if seconds >= HASTY and size / seconds < CRAWL:
+            self._note_crawl(source, size / seconds)
+        elif 0 < seconds < HASTY:
+            self._paces[source.store] = size, seconds
+
     def _read_from(self, source: Source, piece: Piece, patience: int, slowest: int, outcome: Outcome) -> None:
         if source.without_tls:
             self._stores.allow_plain(source.url)
         if piece.senders - {source.store} and not piece.mixing:
             piece.discard()
+        began, lacked = time.monotonic(), piece.lacking
         facts = self._get(source, piece, patience, slowest)
+        self._note_pace(source, lacked - piece.lacking, time.monotonic() - began)
         try:
             if not piece.lacking and piece.check(facts):
                 self._silences[source.store], outcome.done = 0, True

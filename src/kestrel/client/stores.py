@@ -4,6 +4,7 @@ It uses libcurl, which works outside Python's global lock, so that threads reall
 """
 
 import hashlib
+import io
 import os
 import random
 import re
@@ -11,7 +12,7 @@ import ssl
 import threading
 import time
 import zlib
-from collections import Counter
+from collections import Counter, deque
 from collections.abc import Callable, Mapping
 from functools import partial
 from http.client import responses
@@ -20,6 +21,7 @@ from typing import IO, NamedTuple, TypeVar
 
 import pycurl
 
+from kestrel.client.per_process import PerProcess
 from kestrel.model.store_words import for_a_terminal
 from kestrel.model.throttling import TOO_MANY, says_busy
 from kestrel.model.urls import place_of
@@ -44,6 +46,7 @@ OPTIONS = {
 
 _STATUS = re.compile(rb"HTTP/\S+ (\d{3})")
 _RANGE = re.compile(rb"content-range: *bytes (\d+)-\d+/(\d*)", re.IGNORECASE)
+_LENGTH = re.compile(rb"content-length: *(\d+)", re.IGNORECASE)
 
 Moved = Callable[[int], object]
 T = TypeVar("T")
@@ -118,7 +121,7 @@ class _Exchange:
 
     def __init__(self, receive: Callable[[bytes], bool], send: Callable[[int], bytes]) -> None:
         self._receive, self._send = receive, send
-        self.error: Exception | None = None
+        self.error: BaseException | None = None
         self.declined = False
         self.beginning = b""  # Of the answer's body.
 
@@ -126,14 +129,14 @@ class _Exchange:
         self.beginning += chunk[: 1024 - len(self.beginning)]
         try:
             self.declined = not self._receive(chunk)
-        except Exception as error:
+        except BaseException as error:
             self.error = error
         return 0 if self.error or self.declined else len(chunk)
 
     def read(self, most: int) -> bytes | int:
         try:
             return self._send(most)
-        except Exception as error:
+        except BaseException as error:
             self.error = error
             return pycurl.READFUNC_ABORT
 
@@ -149,11 +152,19 @@ class OtherSize(StoreFailure):
     """The store's file has another size than it should."""
 
 
-class _Answer:
-    """Takes the bytes that were asked for from a GET's answer. A store may ignore the range, and send all."""
+class _Unsized(Exception):
+    """The answer does not say how large its file is."""
 
-    def __init__(self, span: Span | None, size: int) -> None:
+
+class _Answer:
+    """Takes the bytes that were asked for from a GET's answer. A store may ignore the range, and send all.
+
+    No checksum covers a span with a stop, so none of its bytes is taken before the file's size is known.
+    """
+
+    def __init__(self, span: Span | None, size: int, *, measured: bool) -> None:
         self._span, self._size = span or Span(0), size
+        self._needs_size = self._span.stop is not None and not measured
         self._status, self._refusal = 0, 0  # The second counts the bytes of an error's text.
         self._at = 0  # The offset in the file of the next byte to come, or -1 if that is unknown or too late.
         self._whole: int | None = None
@@ -165,6 +176,8 @@ class _Answer:
         elif self._status == 206 and (part := _RANGE.match(line)):
             self._at = int(part[1]) if int(part[1]) <= self._span.start else -1
             self._whole = int(part[2]) if part[2] else None
+        elif self._status == 200 and self._span.stop is not None and (length := _LENGTH.match(line)):
+            self._whole = int(length[1])
 
     def take(self, chunk: bytes) -> bytes:
         if self._status not in (200, 206):
@@ -174,6 +187,8 @@ class _Answer:
             raise OtherSize(f"it has {self._whole} bytes", self._status)
         if self._at < 0:
             raise StoreFailure("it sent another range than was asked for", self._status)
+        if self._whole is None and self._needs_size:
+            raise _Unsized
         at, self._at = self._at, self._at + len(chunk)
         start, stop = self._span
         return chunk[max(0, start - at) : None if stop is None else max(0, stop - at)]
@@ -211,7 +226,8 @@ class Stores:
         self._options = OPTIONS | {option: path for option, path in trust.items() if path}
         self._plain: set[str] = set()  # Hosts whose redirects to plain http are followed.
         self._silences: Counter[str] = Counter()  # By data server.
-        self._handles: dict[int, pycurl.Curl] = {}  # By thread. Each keeps its connections.
+        self._handles = PerProcess(dict[int, pycurl.Curl])  # By thread. Each keeps its connections.
+        self._measured: deque[str] = deque(maxlen=4096)  # URLs whose size is right, though their answers omit it.
 
     def allow_plain(self, url: str) -> None:
         self._plain.add(place_of(url).host)
@@ -242,9 +258,21 @@ class Stores:
         }
 
         def attempt(moved: Moved) -> Facts:
-            return self._get(url, options, _Answer(span, size), into, size, moved)
+            try:
+                return self._get(url, options, _Answer(span, size, measured=url in self._measured), into, size, moved)
+            except _Unsized:
+                self._measure(url, options, size)
+                return self._get(url, options, _Answer(span, size, measured=True), into, size, moved)
 
         return attempt(moved) if patience == HASTY else _outlasting_busy(attempt, moved)
+
+    def _measure(self, url: str, options: dict[int, object], size: int) -> None:
+        """The file must have a last byte there, and none after it."""
+        answer = _Answer(Span(size - 1, size + 1), size, measured=True)
+        end = self._get(url, options | {pycurl.RANGE: f"{size - 1}-{size}"}, answer, io.BytesIO(), size, int)
+        if end.size != 1:
+            raise OtherSize(f"it has {'more' if end.size else 'fewer'} than {size} bytes", 200)
+        self._measured.append(url)
 
     def _put(self, url: str, path: Path, summed: Summed, part: range, moved: Moved) -> None:
         summed.require_same(path)
@@ -273,9 +301,10 @@ class Stores:
         waiting = bytearray()  # TLS delivers 16 KiB at a time, which is too little to be worth handing over the lock.
 
         def flush() -> None:
-            into.write(waiting)
-            tally.add(waiting)
-            waiting.clear()
+            nonlocal waiting
+            chunk, waiting = waiting, bytearray()  # First, so that an interrupt cannot have it written twice.
+            into.write(chunk)
+            tally.add(chunk)
 
         def receive(chunk: bytes) -> bool:
             waiting.extend(answer.take(chunk))
@@ -296,12 +325,12 @@ class Stores:
         return tally.facts
 
     def close(self) -> None:
-        for handle in self._handles.values():
+        for handle in self._handles.own.values():
             handle.close()
 
     def _perform(self, url: str, options: Mapping[int, object], exchange: _Exchange) -> None:
-        if not (handle := self._handles.get(threading.get_ident())):
-            handle = self._handles[threading.get_ident()] = pycurl.Curl()
+        if not (handle := self._handles.own.get(threading.get_ident())):
+            handle = self._handles.own[threading.get_ident()] = pycurl.Curl()
             options = {**self._options, **options}
         request = {pycurl.URL: url, pycurl.WRITEFUNCTION: exchange.write, pycurl.READFUNCTION: exchange.read}
         for option, value in {**options, **request, **self._redirects_from(url)}.items():

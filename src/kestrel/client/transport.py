@@ -17,6 +17,7 @@ import msgspec
 from kestrel import __version__
 from kestrel.client.connections import BROKEN, CONNECT_TIMEOUT, Absent, Reply, Server, trusting
 from kestrel.client.partly_done import NOTHING_DONE, amended
+from kestrel.client.per_process import PerProcess
 from kestrel.client.profile import Profile
 from kestrel.client.session import load_session, renewal_beside, renewing, save_session
 from kestrel.model import errors
@@ -61,7 +62,7 @@ class Transport:
         self._session_file = session_file
         self._renewal_file = session_file and renewal_beside(session_file, profile)
         self._session = load_session(session_file, profile)
-        self._logging_in = threading.Lock()
+        self._logging_in = PerProcess(threading.Lock)
 
     @property
     def url(self) -> str:
@@ -122,7 +123,7 @@ class Transport:
 
     def token(self, *, refused: str | None = None) -> str:
         """A token for the API, from a new login if there is none or the present one was `refused`."""
-        with self._logging_in:
+        with self._logging_in.own:
             if not self._session.token or self._session.token == refused:
                 self._session.token = self._renew() if self.profile.refresh_token else self._log_in()
                 save_session(self._session_file, self._session)
