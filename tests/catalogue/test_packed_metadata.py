@@ -7,13 +7,16 @@ from functools import partial
 
 import pytest
 
+from kestrel.api.routes.names.did_metadata import NamedValues, change_many
 from kestrel.catalogue.admin import imported
 from kestrel.catalogue.admin.imported import Description
 from kestrel.catalogue.filling import fills
 from kestrel.catalogue.names import dids, listings, md5s, metadata, metadata_blocks, packed_search, search
 from kestrel.catalogue.names.search import Search
 from kestrel.catalogue.restoring import origins
+from kestrel.launcher.database.postgres import connected
 from kestrel.model.metadata import condition
+from tests.catalogue.test_packs import register
 from tests.support.rig import did, eventually
 from tests.support.rule_steps import sql
 
@@ -219,3 +222,29 @@ async def test_a_restored_catalogue_knows_which_packed_values_it_began_with(rig,
         ]
         own = await rig.db.read(lambda tx, asked=asked: tx.for_all(origins.SQL.own, asked))
         assert sorted(map(tuple, own)) == sorted(asked[1:8])
+
+
+async def test_a_bulk_change_locks_blocks_in_their_order_and_not_in_that_of_names(rig, monkeypatch):
+    """While it waits for the first block, it must not have the second."""
+
+    async def waits():
+        return await sql(
+            rig, "SELECT FROM pg_stat_activity WHERE datname = current_database() AND wait_event_type = 'Lock'"
+        )
+
+    def change(value):
+        changes = [NamedValues("t", name, {"k": value}) for name in "az"]
+        return rig.db.run(partial(change_many, changes=changes, author=rig.author))
+
+    monkeypatch.setattr(metadata_blocks, "RESTS_AFTER", timedelta(0))
+    [first], _, [last] = [await register(rig, names) for names in (["z"], [f"m{n}" for n in range(64)], ["a"])]
+    await change("old")
+    await pack_all(rig)
+    lock = "SELECT count(*) FROM (SELECT FROM metadata_blocks WHERE block = $1 FOR UPDATE SKIP LOCKED) free"
+    async with connected(rig.config.database_url) as other, other.transaction():
+        assert await other.fetchval(lock, first >> metadata_blocks.BITS) == 1
+        changing = asyncio.create_task(change("new"))
+        await eventually(waits)
+        free = await other.fetchval(lock, last >> metadata_blocks.BITS)
+    await changing
+    assert free == 1 and await sql(rig, "SELECT value FROM metadata") == [("new",)] * 2

@@ -74,6 +74,12 @@ def check_count(keys: int) -> None:
         raise RequestTooLarge(f"A DID may have {MOST_KEYS} metadata keys. Nothing was changed.")
 
 
+async def reserve(tx: Tx, keys: Mapping[int, Collection[str]]) -> None:
+    """Before `put` for each of several DIDs. Their names are in another order than their blocks."""
+    await tx.lock(Gate.METADATA, keys)
+    await metadata_blocks.reserve(tx, keys)
+
+
 async def put(tx: Tx, entry: Entry, values: Mapping[str, object], author: Author) -> None:
     """None removes a key. Subscriptions then look at the collection again."""
     entry.check_author(author)

@@ -85,6 +85,12 @@ async def _take_out(tx: Tx, ids: Collection[int], keys: Mapping[int, Collection[
     return gone
 
 
+async def reserve(tx: Tx, keys: Mapping[int, Collection[str]]) -> None:
+    """Takes, in one sorted step, the locks that loosening these keys file by file would take in any order."""
+    await tx.lock(Gate.METADATA_BLOCK, blocks := _blocks(keys), shared=True)
+    await tx.execute(SQL.reserve, list(blocks), list({key for own in keys.values() for key in own}))
+
+
 async def loosen(tx: Tx, keys: Mapping[int, Collection[str]]) -> None:
     """Before these keys of these files are set or removed in `metadata`. Their values are gone from here on."""
     if not (keys := {id_: own for id_, own in keys.items() if own}):

@@ -2,6 +2,9 @@
 SELECT block, key, imported, places, ARRAY(SELECT value::text FROM jsonb_array_elements(vals) value)
 FROM metadata_blocks WHERE block = ANY($1::bigint[]) AND ($2::text[] IS NULL OR key = ANY($2)) ORDER BY block, key FOR UPDATE;
 
+-- name: reserve
+SELECT FROM metadata_blocks WHERE block = ANY($1::bigint[]) AND key = ANY($2::text[]) ORDER BY block, key FOR UPDATE;
+
 -- name: put
 INSERT INTO metadata_blocks
 SELECT block, imported, key, places, min_number, max_number, min_text, max_text, vals::jsonb

@@ -21,7 +21,7 @@ from kestrel.catalogue.grid import settings, stores
 from kestrel.catalogue.grid.ledger import Earlier
 from kestrel.catalogue.people import access
 from kestrel.catalogue.policy import quotas
-from kestrel.catalogue.restoring import in_place, origins, replaced, reports, stamps
+from kestrel.catalogue.restoring import in_place, ordering, origins, replaced, reports, stamps
 from kestrel.catalogue.restoring.replaced import Replaced, Unreadable, attempt
 from kestrel.catalogue.views import feed, webhooks
 from kestrel.launcher.database import logins, root_password
@@ -150,6 +150,7 @@ async def _load(folder: Path | None, url: str, set_apart: Callable[[str], Awaita
         await backup.load(folder, url)
     migrated = await migrate(url)
     async with connected(url) as connection:
+        await ordering.follow_database(connection)
         await connection.execute(in_place.UNWATCH)
     await set_apart(url)
     with closing(Database(url, "restore", size=1)) as database:

@@ -1,7 +1,9 @@
 """Shows and changes the metadata of DIDs."""
 
+from collections import defaultdict
 from collections.abc import AsyncIterator
 from datetime import datetime
+from functools import partial
 from typing import Annotated, Any, Literal
 
 import msgspec
@@ -211,16 +213,27 @@ async def set_metadata(call: Call, scope: str, name: str, body: Values) -> None:
     await set_metadata_of_many(call, ManyValues([NamedValues(scope, name, body.meta)], body.recursive))
 
 
+async def change_many(tx: Tx, changes: list[NamedValues], author: Author) -> None:
+    keys: dict[Did, set[str]] = defaultdict(set)
+    for one in changes:
+        keys[Did(one.scope, one.name)].update(_without_orders(one.meta))
+    if len(keys) > 1:
+        for home, own in (await homes.split(tx, keys, lambda did: did)).items():
+            entries = await dids.find_part(home, own)
+            for did in own:
+                entries[did].check_author(author)
+            await metadata.reserve(home, {entries[did].id: keys[did] for did in own})
+    for one in sorted(changes, key=lambda one: (one.scope, one.name)):
+        await change_metadata(tx, Did(one.scope, one.name), one.meta, author)
+
+
 @route("POST", "/dids/bulkdidsmeta", Who.OWNER, status=201, adds=nothing)
 async def set_metadata_of_many(call: Call, body: ManyValues) -> None:
     refuse_options(body, "recursive")
     for one in body.dids:  # Too many are refused before the directory is asked.
         _without_orders(one.meta)
 
-    async def work(tx: Tx) -> None:
-        for one in sorted(body.dids, key=lambda one: (one.scope, one.name)):
-            await change_metadata(tx, Did(one.scope, one.name), one.meta, call.author)
-
+    work = partial(change_many, changes=body.dids, author=call.author)
     await name_cells.write(call, [Did(one.scope, one.name) for one in body.dids], work)
 
 
