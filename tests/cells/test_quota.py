@@ -164,6 +164,18 @@ async def test_unregistered_writes_in_one_cell_stop_further_ones_in_another(worl
     assert not any([await sql(rig, "SELECT FROM unregistered_elsewhere") for rig in world.rigs])
 
 
+async def test_unregistered_writes_that_were_deleted_in_one_cell_at_once_stop_none_in_another(world):
+    await world.rigs[0].set_quota("*", 100)
+    for cell in 1, 2:
+        await world.claim(f"f{cell}", cell)
+    await write_early(writer := world.rigs[1], "f1", "A")
+    await sql(writer, "UPDATE early_paths SET bytes = 100")
+    await exchange_sums(world)
+    await sql(writer, "DELETE FROM early_paths")
+    await write_early(world.rigs[2], "f2", "A")
+    assert await sql(world.rigs[2], "SELECT bytes FROM unregistered_elsewhere") == [(100,)]
+
+
 async def test_writes_that_other_cells_have_yet_to_hear_of_are_registered_only_as_far_as_they_fit(world):
     await world.rigs[0].set_quota("*", 100)
     for cell, rig in enumerate(world.rigs):

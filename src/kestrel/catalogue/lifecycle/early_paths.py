@@ -5,6 +5,7 @@ those of a plain upload, and has then reported success.
 Invariant: such bytes go only once a saved file has the same, on their writer's word, or by the audit.
 """
 
+from collections import Counter
 from collections.abc import Collection, Iterable, Mapping
 from datetime import datetime, timedelta
 from functools import partial
@@ -73,8 +74,19 @@ async def _found(tx: Tx, statement: str, *arguments: object) -> list[Unregistere
 
 async def require_room(tx: Tx, account: int, store: Store, *, paid: int | None = None) -> None:
     """For one more write. If that is `paid` for already, it is refused only if what lies there passes the quota."""
-    by_store: dict[int, int] = dict(map(tuple, await tx.rows(SQL.written, account)))
     more = 1 if paid is None else -paid
+    try:
+        await _require_room(tx, account, store, dict(map(tuple, await tx.rows(SQL.written, account))), more)
+    except InsufficientAccountLimit:
+        if not await tx.value(SQL.any_elsewhere, account):
+            raise
+        by_store = Counter[int]()  # What was heard of other cells may have been deleted since.
+        for cell in sorted(tx.grid.cells):
+            by_store.update(dict(map(tuple, await (await tx.at(cell)).rows(SQL.written_here, account))))
+        await _require_room(tx, account, store, by_store, more)
+
+
+async def _require_room(tx: Tx, account: int, store: Store, by_store: Mapping[int, int], more: int) -> None:
     if (at_most := sum(by_store.values()) + more) <= 0:
         return
     budget = (await quotas.budgets_for(tx, {(account, store.id): at_most}))[account]

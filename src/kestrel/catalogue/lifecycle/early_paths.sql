@@ -66,6 +66,12 @@ SELECT store, sum(bytes)::bigint FROM (
     UNION ALL SELECT store, bytes FROM unregistered_elsewhere WHERE account = $1) written
 GROUP BY store;
 
+-- name: written_here
+SELECT store, sum(bytes)::bigint FROM early_paths WHERE account = $1 AND bytes > 0 AND NOT equal GROUP BY store;
+
+-- name: any_elsewhere
+SELECT EXISTS (SELECT FROM unregistered_elsewhere WHERE account = $1);
+
 -- name: known_apart_from
 -- Of every account: what lies here, and what is heard of cells other than that one.
 SELECT account, store, sum(bytes)::bigint FROM (
