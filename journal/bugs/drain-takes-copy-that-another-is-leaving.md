@@ -6,7 +6,7 @@
 
 **Cause.** A store that a rule was leaving counted as free, unless that rule was [making way](k53-order-of-heirs-sticks-rule.md).
 
-**Fix.** `making_way.being_vacated` bars it for any rule's move, until the next copy is made. The exception is a rule that is itself stuck in a drain, since two such could wait for each other. No test tries whether that can still merge two copies.
+**Fix.** `making_way.being_vacated` bars it for any rule's move, until the next copy is made. An exception for a rule that was itself stuck in a drain [merged copies too](drain-merges-with-rule-stuck-in-drain.md).
 
 **Cost.** The drained rule is stuck meanwhile, and goes on at its next try, within 2 minutes.
 

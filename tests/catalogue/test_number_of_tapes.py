@@ -8,8 +8,9 @@ import pytest
 
 from kestrel.catalogue.admin import draining
 from kestrel.catalogue.erasure import ended_rules
-from kestrel.catalogue.policy import planning, rules
+from kestrel.catalogue.policy import planning, quotas, revision, rules
 from kestrel.decisions.placing import media, planner
+from kestrel.decisions.placing.placement import Unit
 from kestrel.model.grid import Grid
 from kestrel.model.rules import Clause, Grouping, Terms
 from kestrel.model.stores import Store
@@ -25,7 +26,7 @@ from tests.catalogue.test_unasked_moves import (
     world,
 )
 from tests.support.rig import only
-from tests.support.rule_steps import change_store, expire, new_account, settle, sql
+from tests.support.rule_steps import add_as, change_store, expire, new_account, revising, settle, sql
 from tests.support.tapes import DATA, erase, undo
 
 __all__ = ["world"]
@@ -385,3 +386,93 @@ async def test_a_rule_on_both_media_returns_to_disk(world, grouping):
     await rest(world)
     await set_tier(world, "C", "1")
     assert await rest(world) == {"C", "T"}
+
+
+async def restate(world, rule, text):
+    async def work(tx):
+        taken = await rules.take(tx, rule, world.rig.author)
+        await revision.revise(tx, taken, replace(taken.terms, clauses=terms(text).clauses))
+
+    await world.rig.db.run(work)
+
+
+@GROUPINGS
+@pytest.mark.parametrize(
+    ("at", "old", "new", "closed", "after"),
+    [
+        ("T", "1 B|T", "1 B|T, 1 U", "", "TU"),
+        ("T", "1 B|T", "1 B|T, 1 C", "", "CT"),
+        ("T", "1 B|T", "1 B|T, 1 T|U", "U", "BT"),
+        ("B", "1 B|T", "1 B|T, 1 U", "", "BU"),
+        ("C|T", "1 B|T, 1 C", "1 B|T, 1 U", "", "TU"),
+        ("C|T", "1 B|T, 1 C|U", "1 B|T, 1 U", "", "TU"),
+        ("C|T", "1 B|T, 1 C|U", "1 C|U, 1 T", "", "CT"),
+    ],
+)
+async def test_a_change_keeps_each_copy_whose_clause_stays(world, grouping, at, old, new, closed, after):
+    other = await keep(world, "other", at, at=at, copies=at.count("|") + 1)
+    rule = await state_any(world, old, grouping)
+    await world.rig.remove_rule(other)
+    assert await rest(world) == {at.replace("|", "")}
+    for name in closed:
+        await change_store(world.rig, name, can_write=False)
+    await restate(world, rule, new)
+    assert await rest(world) == {after} and await number(world, rule) == len({*after} & {*"TU"})
+
+
+async def state_any(world, text, grouping):
+    request = world.rig.request("box.set", "*", grouping=grouping)
+    request = replace(request, terms=replace(request.terms, clauses=terms(text).clauses))
+    rule = only(await world.rig.db.run(lambda tx: rules.add(tx, [request]))).uuid
+    await rest(world)
+    return rule
+
+
+@GROUPINGS
+async def test_a_move_that_is_short_of_one_tape_keeps_the_other(world, grouping):
+    rule = await keep(world, "box.set", "T|U", at="T|U", copies=2, grouping=grouping)
+    await drain(world, "U", to="T", move_rules=False)
+    await restate(world, rule, "2 B|C|T|U")
+    assert all("T" in stores for stores in await rest(world)) and await number(world, rule) == 1
+
+
+async def test_a_new_rule_on_data_that_all_lies_on_one_tape_gets_that_number(world):
+    for name in await join(world.rig, "more") + await join(world.rig, "yet"):
+        world.ids.append((await world.rig.upload(f"{name}.f", "A", DATA, name)).id)
+    await keep(world, "box.set", "T", at="T")
+    rule = await world.rig.add_rule("box.set", "B|T|U", 2)
+    assert await number(world, rule) == 1 and await rest(world) == {"BT"}
+
+
+async def test_a_rule_that_waits_for_closed_stores_takes_each_open_one_first(world):
+    for name in "CDE":
+        await change_store(world.rig, name, can_write=False)
+    rule = await world.rig.add_rule("box.set", "B|C|D|E", 2, ignore_availability=True)
+    placer = planning.placer_for((await world.rig.db.read(lambda tx: rules.get(tx, [rule])))[rule], world.rig.db.grid)
+    [budget] = (await world.rig.db.read(lambda tx: quotas.budgets(tx, [1]))).values()
+    assert all(world.rig.store("B").id in placer.place(Unit(id_, 1, 1), budget) for id_ in range(1, 50))
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="stopgap-uses-up-quota-of-tape-copy")
+async def test_stopgaps_give_their_quota_to_the_tape_and_stay_until_it_has_the_files(world):
+    rig = world.rig
+    for name in "BCT":
+        await set_tier(world, name, "1")
+    await keep(world, "other", "A", at="A")
+    mei = await new_account(rig, "mei", {"*": 2 * 9 * len(DATA)})
+    rule = await add_as(rig, mei, "box.set", "B|T", 2)
+    await rest(world)
+    await rig.db.run(revising(rule, "tier=1"))
+    await set_tier(world, "T", "2")
+    await rest(world)
+    world.ids = [(await rig.upload(f"late.{n}", "A", DATA, "set")).id for n in range(3)]
+    await rig.attach("other", *(f"late.{n}" for n in range(3)))
+    await rest(world)
+    assert await rest(world) == {"ABC"}
+    await set_tier(world, "T", "1")
+    for _ in range(2):
+        await settle(rig)
+        await world.reap()
+        assert await world.copies() == [{"A", "B", "C"}] * 3
+        await world.retry_stuck()
+    assert await rest(world) <= {"ABT", "ACT"} and (await rig.progress(rule)).state == "OK"

@@ -104,6 +104,22 @@ async def test_a_drain_takes_no_copy_that_another_rule_has_yet_to_leave(world, g
     assert await rest(world) == {after}
 
 
+@GROUPINGS
+async def test_nor_one_that_a_rule_keeps_while_it_is_stuck_in_another_drain(world, grouping):
+    await keep(world, "box.set", "C", at="C", grouping=grouping)
+    other = await keep(world, "other", "E", at="E")
+    await world.rig.db.run(revising(other, "D"))
+    await settle(world.rig)
+    for name, moves in ("D", False), ("C", True):
+        await world.rig.db.run(partial(draining.start, name=name, destination="E", move_rules=moves, dead=False))
+        await world.rig.db.refresh_grid()
+        await settle(world.rig)
+    assert await rest(world) == await rest(world) == {"CE"}
+    await world.rig.db.run(revising(other, "B"))
+    await rest(world)
+    assert await rest(world) == {"BE"}
+
+
 @pytest.mark.parametrize("freed", "BC")
 async def test_a_stuck_rule_goes_to_whichever_heir_comes_free(world, freed):
     rule = await keep(world, "set", "D", at="D")

@@ -1767,6 +1767,18 @@ MUTATIONS = {
         "anyhow=False",
         "catalogue/test_endings_and_stores.py::test_an_erasure_that_lapses_gives_back_a_rule_that_no_longer_fits",
     ),
+    "number-falls-straight-to-fewest": Mutation(
+        "decisions/placing/planner.py",
+        "range(wish, least, -1)",
+        "range(wish, least, -99)",
+        "catalogue/test_number_of_tapes.py::test_a_move_that_is_short_of_one_tape_keeps_the_other",
+    ),
+    "added-tape-takes-another": Mutation(
+        "decisions/placing/media.py",
+        "max(by_words, by_stores)",
+        "0",
+        "catalogue/test_number_of_tapes.py::test_a_change_keeps_each_copy_whose_clause_stays",
+    ),
     "tape-for-stuck-rule": skipping(
         "decisions/deletion/dooming.py",
         "would_meet(file, replica, clauses, grid)",

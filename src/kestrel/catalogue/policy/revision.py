@@ -277,7 +277,7 @@ async def _place_again(
         stays=stays,
         heirless=old.heirless if following else _heirless(old, new),
         sets_tapes=not following and new.terms.clauses != old.terms.clauses and new.terms.tapes is not None,
-        any_medium=media.replaces_words(old.terms, new.terms),
+        least_tapes=media.least(tx.grid, old.terms, new.terms),
     )
     if tx.grid.closed:  # A move must not seem newer than the placements that it makes.
         snapshot = changed(snapshot, now=await tx.now())

@@ -37,7 +37,9 @@ async def carry_over(tx: Tx, old: Rule, new: Rule) -> Rule:
         else:
             return await _noting_tapes_left(tx, new, grid.tapes & set(old.stores or ()).union(*choices or ()) - left)
     if new.terms.clauses != old.terms.clauses:
-        tapes = await _most_staying(tx, old, new, media.carried_over(grid, tapes, old.terms, new.terms))
+        staying = await _most_staying(tx, old, new, media.carried_over(grid, tapes, old.terms, new.terms))
+        had = await _choices(tx, old) if tapes and media.for_added(grid, old.terms, new.terms) else ()
+        tapes = max(staying, media.beside_added(grid, tapes, old.terms, new.terms, had or ()))
     return await put(tx, replace(new, terms=replace(new.terms, tapes=old.terms.tapes)), tapes)
 
 

@@ -7,7 +7,6 @@ from collections import Counter
 from collections.abc import Callable, Collection, Iterable, Mapping
 from itertools import pairwise
 
-from kestrel.decisions.deletion.sparing import stuck_rules
 from kestrel.decisions.files.consequences import guards
 from kestrel.decisions.files.locking import Purse, Relocking
 from kestrel.decisions.placing.company import Company
@@ -23,13 +22,8 @@ def yields(rule: Rule) -> bool:
 
 
 def being_vacated(grid: Grid, rules: Mapping[int, Rule], alike: list[File]) -> frozenset[int]:
-    """The open stores at which a rule keeps a copy until its next one is made.
-
-    Not for one that is stuck in a drain, or two such could wait for each other.
-    """
-    leaving = [lock for lock in alike[0].locks if lock.leaving and not lock.at_stop and lock.rule in rules]
-    stuck = stuck_rules(alike[0]) if leaving else ()
-    left = {lock.store for lock in leaving if not (lock.rule in stuck and rules[lock.rule].has_move(Reason.DRAIN))}
+    """The open stores at which a rule keeps a copy until its next one is made. Two such may wait for each other."""
+    left = {lock.store for lock in alike[0].locks if lock.leaving and not lock.at_stop and lock.rule in rules}
     return frozenset(store for store in left - grid.closed if any(guards(file, store) for file in alike))
 
 

@@ -62,3 +62,29 @@ def carried_over(grid: Grid, tapes: int, old: Terms, new: Terms) -> int:
     unnamed = max(0, tapes - most(grid, old))  # They wait at tapes that have stopped matching.
     gone = sum(_bounds(grid, words, copies)[0] for words, copies in given_up(old, new).items())
     return max(0, min(tapes - gone, most(grid, new) + unnamed, new.copies))
+
+
+def for_added(grid: Grid, old: Terms, new: Terms) -> int:
+    """Of the copies that the new terms add, those that cannot be on disk."""
+    return sum(_bounds(grid, words, copies)[0] for words, copies in given_up(new, old).items())
+
+
+def least(grid: Grid, old: Terms, new: Terms) -> int | None:
+    """How far the new terms' number may fall if no stores can meet it. None if it may not."""
+    if replaces_words(old, new):
+        return 0
+    if old.tapes is None or not for_added(grid, old, new):
+        return None
+    return carried_over(grid, old.tapes, old, new)  # A tape that it has may serve the added copy.
+
+
+def beside_added(grid: Grid, tapes: int, old: Terms, new: Terms, choices: Iterable[Collection[int]]) -> int:
+    """The number with which copies that are added on tape take no tape from a clause that stays."""
+    if not (added := for_added(grid, old, new)):
+        return 0
+    gone = given_up(old, new)
+    named = grid.tapes & frozenset[int]().union(*map(grid.named_by, gone))
+    by_words = tapes - sum(_bounds(grid, words, copies)[1] for words, copies in gone.items())
+    by_stores = min((len(grid.tapes.intersection(stores) - named) for stores in choices), default=0)
+    kept = sum(_bounds(grid, *one)[1] for one in (_copies_by_words(old) & _copies_by_words(new)).items())
+    return min(min(tapes, kept, max(by_words, by_stores)) + added, most(grid, new))

@@ -158,8 +158,10 @@ class Placer:
             id_ for id_, store in self.stores.items() if id_ in reached and weight_of(store, self.terms.weight)
         }
         self.taking = {id_ for id_ in self._open if self.stores[id_].takes_rules}
+        self._closed: set[int] = set()  # It would wait for these, so it takes them only for what no open one can have.
         if self.terms.ignore_availability and not self.could_hold(self.taking):
-            self.taking |= {id_ for id_ in self._open if self.stores[id_].is_only_closed}
+            self._closed = {id_ for id_ in self._open if self.stores[id_].is_only_closed}
+            self.taking |= self._closed
 
     def place(self, unit: Unit, budget: Budget) -> Stores:
         """Returns the stores, or raises the refusal. Charges nothing.
@@ -362,7 +364,8 @@ class Placer:
         So placing one of many datasets or files costs no more among 1,000 stores than among 10.
         """
         draws = 2 * self.terms.copies + 2
-        if len(self.stores) < 2 * draws or unit.taken or unit.contested or self._heirs or not all(self.eligible):
+        special = unit.taken or unit.contested or self._heirs or self._closed
+        if len(self.stores) < 2 * draws or special or not all(self.eligible):
             return None
         holders = (id_ for id_ in (*unit.present, *unit.paid) if self._counts(unit, id_))
         known = {*holders, *unit.current, *unit.awaited, *unit.shared}
@@ -539,11 +542,12 @@ class Placer:
             shunned, full, unwell, tight = self._drawbacks(unit, id_)
             luck = 0 if id_ in in_order else -math.log(self._luck(unit, id_)) / self._weights[id_]
             if loose:
-                return shunned, id_ not in unit.current, id_ in self._heirs, full, luck
+                return shunned, id_ not in unit.current, self._waits(unit, id_), id_ in self._heirs, full, luck
             counts = self._counts(unit, id_)
             return (
                 shunned,
                 id_ not in unit.current,
+                self._waits(unit, id_),
                 id_ in self._heirs,
                 id_ not in unit.shared,
                 unit.contested.get(id_, 0) >= 1,
@@ -560,6 +564,9 @@ class Placer:
         return sorted(
             [store for store in stores if store.id in unit.current or self._would_take(unit, store.id)], key=rank
         )
+
+    def _waits(self, unit: Unit, id_: int) -> bool:
+        return id_ in self._closed and not unit.complete_at(id_)
 
     def _would_take(self, unit: Unit, id_: int) -> bool:
         return (id_ in self.taking or (id_ in self._open and unit.complete_at(id_))) and id_ not in unit.barred
@@ -592,7 +599,7 @@ class Placer:
         sites = [
             store.site for store in {s.id: s for stores in wanted for s in stores if s.id in unit.current}.values()
         ]
-        crowded = len(set(sites)) < min(len(sites), self.terms.copies)
+        crowded = self._closed or len(set(sites)) < min(len(sites), self.terms.copies)
         spread = not crowded and _Search(self.terms, wanted, budget, cost, all_sites_differ=True, fit=fit).result()
         if spread:
             return spread
@@ -604,7 +611,8 @@ class Placer:
         seen: Counter[str] = Counter()
         turns = {}
         for store in stores:
-            turns[store.id] = self._avoids(unit, store), store.id not in unit.current, seen[store.site]
+            first = self._avoids(unit, store), store.id not in unit.current, self._waits(unit, store.id)
+            turns[store.id] = first, seen[store.site]
             seen[store.site] += 1
         return sorted(stores, key=lambda store: turns[store.id])
 

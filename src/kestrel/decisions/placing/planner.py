@@ -76,7 +76,7 @@ class Snapshot:
     heirless: Collection[str] = ()  # The expressions that get no new heirs.
     worded_at: datetime | None = None  # It gets none that were named before.
     sets_tapes: bool = False  # Its clauses are new, so the plan's choices give it its number of tapes.
-    any_medium: bool = False  # Then the number in its terms is only a wish.
+    least_tapes: int | None = None  # If given, the number in its terms is only a wish, and may fall so far.
     stays: bool = False  # Only its account changes, so no copy may move.
     party: Party | None = None  # Set where a drain may have to keep it apart from others.
     others: Mapping[int, Sequence[Seat]] = field(default_factory=dict)  # The choices of other rules, by unit.
@@ -110,7 +110,7 @@ def plan(snapshot: Snapshot) -> Plan:
 
 
 def _setting_tapes(snapshot: Snapshot) -> Plan:
-    """All its units get one number: the wish, or more if none of them has the disks for that."""
+    """All its units get one number: the nearest to the wish that works, or more if none has the disks for that."""
     grid, wish = snapshot.grid, snapshot.terms.tapes
     if not grid.ever_tapes:
         (made := _plan(snapshot)).tapes = 0
@@ -120,11 +120,12 @@ def _setting_tapes(snapshot: Snapshot) -> Plan:
     fewest = media.fewest(grid, snapshot.terms.clauses)
     if wish is None and fewest < media.most(grid, snapshot.terms) and (holding := _tapes_at_hand(snapshot)):
         return _where_it_lies(snapshot, holding)
-    if wish is not None and wish > fewest and snapshot.any_medium:
+    wish = max(fewest, wish or 0)  # No draw may send all of them to tape.
+    least = wish if snapshot.least_tapes is None else max(fewest, min(wish, snapshot.least_tapes))
+    for tapes in range(wish, least, -1):
         with suppress(*REFUSALS):
-            return _with_tapes(snapshot, wish)
-        wish = fewest
-    return _with_tapes(snapshot, max(fewest, wish or 0))  # No draw may send all of them to tape.
+            return _with_tapes(snapshot, tapes)
+    return _with_tapes(snapshot, least)
 
 
 def _tapes_at_hand(snapshot: Snapshot) -> frozenset[int]:
@@ -138,7 +139,21 @@ def _where_it_lies(snapshot: Snapshot, holding: Collection[int]) -> Plan:
     alike = len({len(snapshot.grid.tapes.intersection(stores)) for stores in made.choices}) == 1
     if snapshot.grouping is Grouping.NONE:
         alike &= all(map(plans.merged(list(snapshot.units)).complete_at, holding))
-    return made if alike else replace(made, tapes=None)
+    if alike:
+        return made
+    if (tapes := _tapes_of_each(snapshot, holding)) is not None:  # Only the draws for further copies differed.
+        with suppress(*REFUSALS):
+            return _with_tapes(snapshot, max(tapes, media.fewest(snapshot.grid, snapshot.terms.clauses)))
+    return replace(made, tapes=None)
+
+
+def _tapes_of_each(snapshot: Snapshot, holding: Collection[int]) -> int | None:
+    """How many of these tapes the rule can keep, if that is the same for all its data."""
+    counts, most = set(), media.most(snapshot.grid, snapshot.terms)
+    for unit in (unit for unit in snapshot.units if unit.files):
+        some = [id_ for id_ in holding if id_ in unit.present]
+        counts |= {min(most, len(some)), min(most, sum(map(unit.complete_at, some)))}
+    return counts.pop() if len(counts) == 1 else None
 
 
 def _with_tapes(snapshot: Snapshot, tapes: int | None) -> Plan:

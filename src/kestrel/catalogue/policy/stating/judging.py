@@ -129,7 +129,7 @@ class Judge:
             heirless=() if inherits else request.terms.expressions,
             worded_at=request.worded_at,
             sets_tapes=not anyhow,
-            any_medium=True,
+            least_tapes=0,
         )
         if anyhow or (inherits and tx.grid.heirs):
             snapshot = await _with_its_past(tx, snapshot, request, self._on_did[target.id])
