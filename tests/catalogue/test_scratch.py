@@ -7,6 +7,7 @@ import pytest
 
 from kestrel.catalogue.admin import draining
 from kestrel.catalogue.erasure import erasures, held, scratch
+from kestrel.catalogue.grid import store_removal
 from kestrel.catalogue.lifecycle import replicas
 from kestrel.catalogue.names.dids import Author
 from kestrel.catalogue.people import accounts
@@ -247,3 +248,9 @@ async def test_a_drain_prefers_any_other_store_to_scratch_space(rig):
     grid = rig.db.grid
     first, *_ = for_last_copies(rig.store("A"), "B|C", grid, {}, await rig.db.read(lambda tx: tx.now()))
     assert grid.index.matching(first) == {rig.store("C").id}
+
+
+async def test_a_mark_goes_with_its_store(rig):
+    await rig.set("erasure.scratch", "store:C=1d,scope:t=2d")
+    await store_removal.remove(rig.db, "C", partial(rig.db.run, long=True))
+    assert await sql(rig, "SELECT value FROM settings WHERE key = 'erasure.scratch'") == [("scope:t=2d",)]

@@ -4,7 +4,7 @@ from datetime import timedelta
 
 import pytest
 
-from kestrel.catalogue.erasure import erasures, forecast, held, scratch
+from kestrel.catalogue.erasure import campaigns, erasures, forecast, held, scratch
 from kestrel.catalogue.names import dids
 from kestrel.catalogue.people import accounts
 from kestrel.catalogue.policy import rules
@@ -122,3 +122,24 @@ async def test_an_undo_in_scratch_space_says_that_the_file_will_go_all_the_same(
     await scratch.sweep(rig.db)
     await rig.set("erasure.scratch", "")
     assert (await undo(rig, "f")).threats == []
+
+
+@pytest.mark.parametrize("undone", [False, True])
+async def test_a_subscription_to_existing_data_passes_over_what_is_being_erased(rig, undone):
+    await boxed(rig)
+    await ruled(rig)
+    await erase(rig, "set")
+    await subscribe(rig, filter={"pattern": "set"}, retroactive=True)
+    assert await ruled(rig) == {}
+    if undone:
+        await undo(rig, "set")
+    assert list(await ruled(rig)) == ["set"] * undone
+    await wait_months(rig)
+    assert bool(rig.on_disk("f")) == undone
+
+
+async def test_a_campaign_passes_over_a_dataset_whose_owner_has_said_delete_after(rig):
+    await boxed(rig)
+    await add_as(rig, 1, "set", "A", lifetime=3000 * 86400, erases=True)
+    added = await rig.db.run(lambda tx: campaigns.add(tx, [did("set")], "cold", "old", timedelta(1), rig.author))
+    assert added == {did("set"): "has its own lifetime or erasure"}

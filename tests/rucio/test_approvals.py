@@ -180,3 +180,18 @@ def test_of_an_approval_and_a_denial_at_once_only_one_succeeds(cluster, data):
         approved, denied = pool.map(decide, [True, False])
     assert approved != denied
     assert (rule in [one.id for one in cluster.client.rules(f"mei:{data['name']}")]) == approved
+
+
+def test_a_waiting_rule_is_told_that_it_holds_up_no_erasure(cluster, data):
+    mei, did = cluster.client_as("mei", "mei-secret"), f"mei:{data['name']}"
+    mei.post(f"/dids/mei/{data['name']}/meta/lifetime", {"value": 86400})
+    [answer] = mei.post("/v1/rules", {"rules": [{"did": did, "where": "SAFE"}]})
+    assert any("does NOT hold that erasure up" in note for note in answer["notes"])
+
+
+def test_no_new_words_put_more_of_a_rules_copies_at_marked_stores(cluster, people, data):
+    mei, did = cluster.client_as("mei", "mei-secret"), f"mei:{data['name']}"
+    [answer] = mei.post("/v1/rules", {"rules": [{"did": did, "sentence": "one copy at VAULT or SAFE, one at B"}]})
+    cluster.cli("rule", "approve", answer["id"])
+    with pytest.raises(KestrelError, match="need approval"):
+        mei.put(f"/v1/rules/{answer['id']}", {"where": "VAULT|SAFE", "copies": 2})

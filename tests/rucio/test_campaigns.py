@@ -191,3 +191,10 @@ def test_an_exception_saves_a_dataset_from_its_window_and_the_erasure_follows_it
     late = cluster.cli("campaign", "undo", campaign.name, check=False)
     assert late.returncode == 1 and "Spared 1 dataset. It is too late for 1" in late.stdout
     cluster.check()
+
+
+def test_an_exception_for_a_file_is_refused_and_not_called_needless(campaign, omar):
+    campaign.add(dataset := campaign.dataset("run"))
+    [file] = omar.files(dataset)
+    with pytest.raises(InvalidObject, match="exceptions are for datasets"):
+        campaign.keep(omar, str(file.did), timedelta(days=365))

@@ -19,7 +19,7 @@ from kestrel.model.units import format_duration
 from kestrel.net.clock import clock
 
 
-async def understood(tx: Tx, request: RuleRequest) -> list[str]:
+async def understood(tx: Tx, request: RuleRequest, *, waits: bool = False) -> list[str]:
     lines, now = [], clock.wall()
     for one, lifetime in zip(request.terms.clauses, request.clause_lifetimes or repeat(None), strict=False):
         copies = f"{one.copies} {'copy' if one.copies == 1 else 'copies'} at {one.expression}"
@@ -27,7 +27,7 @@ async def understood(tx: Tx, request: RuleRequest) -> list[str]:
         lines.append(", ".join(filter(None, (copies, one.apartness, ends))) + ".")
     if len(lines) > 1:
         lines.append(f"That is {request.terms.copies} copies in all, each at a store of its own.")
-    others = await other_orders(tx, request)
+    others = await other_orders(tx, request, waits=waits)
     if request.lifetime is None:
         return [
             *lines,
@@ -48,8 +48,8 @@ def scratch_notes(grid: Grid) -> list[str]:
     return [f"When it ends, the last copy of each file stays{but}."] if but else []
 
 
-async def other_orders(tx: Tx, request: RuleRequest) -> list[str]:
-    """What will erase the rule's data, or some of it, whatever the rule says."""
+async def other_orders(tx: Tx, request: RuleRequest, *, waits: bool = False) -> list[str]:
+    """What will erase the rule's data, or some of it, whatever the rule says. One that `waits` lacks its approval."""
     if not (entry := (await dids.find_part(tx, [request.did])).get(request.did)):
         return []
     [threats] = (await forecast.threats(tx, [entry.id])).values()
@@ -62,11 +62,12 @@ async def other_orders(tx: Tx, request: RuleRequest) -> list[str]:
         own = one.on == entry.id and not request.terms.locked
         ends = own and to_come and ending.would_end(one.order, request.account, 0, request.by_upload)
         effect = "That erasure ends this rule too" if ends else "This rule holds that erasure up only while it lasts"
+        effect = "Until it is approved, this rule does NOT hold that erasure up" if waits else effect
         return f"But {one.name} is to be ERASED ({one.order.cause}). {effect}. To cancel it: {one.remedy}"
 
     to_come = await orders.to_come(tx, entry.id) if threats else set()
-    called_off = Cause.WITH_DATASET, Cause.SCRATCH  # By any rule.
-    lasting = (one for one in threats if not one.final and one.order.cause not in called_off)
+    called_off = Cause.WITH_DATASET, Cause.SCRATCH  # By any rule, once it is one.
+    lasting = (one for one in threats if waits or not (one.final or one.order.cause in called_off))
     lines = [said(one, bool(one.rule) or one.order.serial in to_come) for one in lasting if one.rule != request.uuid]
     lines = list(dict.fromkeys(lines))
     if len(lines) > MOST_NAMED:

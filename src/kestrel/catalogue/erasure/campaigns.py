@@ -12,7 +12,7 @@ import msgspec
 
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Gate, Tx
-from kestrel.catalogue.erasure import erasures
+from kestrel.catalogue.erasure import erasures, orders, subjects
 from kestrel.catalogue.names import dids
 from kestrel.catalogue.names.dids import Author, Entry
 from kestrel.decisions.deletion.ending import Cause
@@ -91,10 +91,11 @@ async def add(
     found = await dids.find_part(tx, names)
     outcomes: dict[Did, Outcome] = dict.fromkeys(names, "not found")
     entries, added = {entry.id: entry for entry in found.values()}, {}
+    in_force = await orders.in_force(tx, await subjects.load(tx, entries))  # With those of "delete after".
     for id_, member, ordered, excepted in await tx.rows(SQL.standing, name, sorted(entries)):
         if (entry := entries[id_]).kind is not DidKind.DATASET:
             outcomes[entry.did] = "no dataset"
-        elif member or ordered:
+        elif member or ordered or in_force.get(id_):
             outcomes[entry.did] = "in it already" if member else "has its own lifetime or erasure"
         else:
             outcomes[entry.did], added[id_] = "added", await order(tx, entry, name, notice, excepted, author)
@@ -118,10 +119,10 @@ async def orders_on(tx: Tx, ids: Collection[int]) -> list[Order]:
     return [Order(*row) for row in await tx.rows(SQL.orders, list(ids))]
 
 
-async def call_off(tx: Tx, orders: Collection[Order], author: Author) -> list[int]:
+async def call_off(tx: Tx, given: Collection[Order], author: Author) -> list[int]:
     """The rules that they have ended are stated again."""
-    serials = {one.serial for one in orders}
-    return await erasures.take_back(tx, {one.did for one in orders}, lambda one: one.serial in serials, author.person)
+    serials = {one.serial for one in given}
+    return await erasures.take_back(tx, {one.did for one in given}, lambda one: one.serial in serials, author.person)
 
 
 async def take_turn(tx: Tx) -> None:

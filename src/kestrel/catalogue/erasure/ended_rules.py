@@ -88,6 +88,7 @@ async def restate(tx: Tx, cancelled: Mapping[int, list[EndedRule]], person: str 
     if not cancelled:
         return Restated([], [], [])
     endless = {one.uuid.hex for ended in cancelled.values() for one in ended if _lift_end(one)}
+    await tx.execute(SQL.offer, [id_ for id_ in cancelled if parts.is_home(tx, id_)])
     placed: dict[object, Placements] = defaultdict(dict)
     for rule, dataset, stores in await tx.for_all(SQL.take_placements, ((id_,) for id_ in cancelled)):
         placed[rule][dataset] = tuple(stores)

@@ -39,3 +39,7 @@ WHERE r.uuid = was.uuid AND r.uuid = ANY($1) AND r.ended IS NOT TRUE;
 UPDATE rules r SET erases = true, order_giver = giver, order_person = person, order_serial = serial
 FROM unnest($1::uuid[], $2::int[], $3::text[], $4::bigint[]) was (uuid, giver, person, serial)
 WHERE r.uuid = was.uuid AND r.uuid = ANY($1) AND r.ended IS NOT TRUE RETURNING did;
+
+-- name: offer
+-- A subscription that was applied to existing data has passed over these collections while they were being erased.
+INSERT INTO unmatched (did) SELECT id FROM collections WHERE id = ANY($1::bigint[]) AND EXISTS (SELECT FROM subscriptions WHERE walks > 0);

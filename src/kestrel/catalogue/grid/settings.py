@@ -31,6 +31,7 @@ from kestrel.model.settings import (
     PREDECESSOR,
     RESTORED_AT,
     RESUME_AFTER,
+    SCRATCH,
     Doubt,
     Setting,
     check_setting,
@@ -132,6 +133,13 @@ async def change_activity(
         others = await _stored(tx, PAUSED_ACTIVITIES) - {name}
         values[PAUSED_ACTIVITIES.key] = sorted(others | {name} if paused else others)
     await change(tx, {key: msgspec.json.encode(value).decode() for key, value in values.items()})
+
+
+async def unmark(tx: Tx, store: str) -> None:
+    """For a store that is being removed. Its mark of scratch space must not pass to a new one of that name."""
+    words = (await tx.value("SELECT value FROM settings WHERE key = $1", SCRATCH.key) or "").replace(",", " ").split()
+    if (others := [word for word in words if not word.startswith(f"store:{store}=")]) != words:
+        await change(tx, {SCRATCH.key: " ".join(others)})
 
 
 async def _stored(tx: Tx, setting: Setting[T]) -> T:

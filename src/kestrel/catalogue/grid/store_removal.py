@@ -8,7 +8,7 @@ from kestrel.catalogue.db import tries
 from kestrel.catalogue.db.database import DEADLINE, Database, Work
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Gate, Tx
-from kestrel.catalogue.grid import rule_stores, stores
+from kestrel.catalogue.grid import rule_stores, settings, stores
 from kestrel.model.errors import UnsupportedOperation
 from kestrel.model.events import Event
 from kestrel.model.stores import Store
@@ -68,6 +68,7 @@ async def _remove(tx: Tx, name: str, this_try: tries.Try | None) -> None:
         raise UnsupportedOperation(f"{name} was opened for writing again meanwhile.")
     for each in everywhere:
         await each.execute(SQL.clear, store.id)
+    await settings.unmark(tx, name)
     await tx.execute(SQL.remove, store.id, name)
     tx.events.append(Event("store.removed", detail=f"{name} at {store.url}"))
     if this_try:

@@ -125,6 +125,8 @@ async def match_existing(tx: Tx, share: Share = WHOLE) -> bool:
         seen += 1
         if any(map(matcher.matching, states)):
             matched[did] = states[0]
+    for did in await tx.column(SQL.being_erased, list(matched)) if matched else ():  # An undo offers it again.
+        del matched[did]
     digests = [reading.digest for reading in subscription.readings]
     await tx.execute(SQL.reopen, row["id"], list(matched), digests, EXISTING_BEHIND)
     await tx.for_all(SQL.match, ((row["id"], did, EXISTING_BEHIND, row["filter_version"]) for did in matched))

@@ -106,3 +106,6 @@ WHERE (m.subscription, m.did) = (new.subscription, new.did);
 
 -- name: note_made
 UPDATE matches SET made = $3 WHERE (subscription, did) = ($1, $2);
+
+-- name: being_erased
+SELECT did FROM erasures WHERE did = ANY($1::bigint[]) AND stage::text <> 'scheduled';

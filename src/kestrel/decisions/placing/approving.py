@@ -22,6 +22,11 @@ def _marked_for(grid: Grid, terms: Terms) -> frozenset[int]:
         return frozenset()
 
 
+def _most_at_marked(grid: Grid, terms: Terms) -> int:
+    each = sum(min(clause.copies, len(_marked_for(grid, Terms((clause,))))) for clause in terms.clauses)
+    return min(each, len(_marked_for(grid, terms)))
+
+
 def is_marked(attributes: Mapping[str, str]) -> bool:
     return attributes.get(MARK, "").lower() in ("true", "1")
 
@@ -50,7 +55,8 @@ def check_change(grid: Grid, old: Terms, new: Terms, asker: str | None) -> None:
     """A change must not get what a new rule would have to wait for."""
     if asker is None or new.clauses == old.clauses or not (marked := _marked_for(grid, new)):
         return
-    gained = marked if new.copies > old.copies else marked - _marked_for(grid, old)
+    more = new.copies > old.copies or _most_at_marked(grid, new) > _most_at_marked(grid, old)
+    gained = marked if more else marked - _marked_for(grid, old)
     if unapproved := sorted(
         grid.stores[id_].name for id_ in gained if asker not in named_in(grid.stores[id_].attributes)
     ):

@@ -20,8 +20,10 @@ from kestrel.catalogue.db.interleaving import interleaved
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.erasure import exceptions
 from kestrel.catalogue.erasure.exceptions import Asked, Plea, Verdict
+from kestrel.catalogue.names import dids, homes
 from kestrel.catalogue.policy import rules
 from kestrel.model.errors import InvalidObject, LifetimeExceptionNotFound, UnsupportedOperation
+from kestrel.model.files import DidKind
 from kestrel.model.names import Did
 from kestrel.model.timeline import WallTime
 from kestrel.net.clock import clock
@@ -95,6 +97,12 @@ async def ask_for_exception(call: Call, body: NewException) -> Filed:
         found = await exceptions.ask(tx, names, plea, call.caller.person)
         return [(did, entry.kind.upper(), affected) for did, (entry, affected) in found.items()]
 
+    for did, entry in (await homes.read(call.context.db, [one.did for one in body.dids], dids.find_part)).items():
+        if entry.kind is not DidKind.DATASET:  # To call it not affected would hide that it goes with its datasets.
+            raise InvalidObject(
+                f"{did} is a {entry.kind}, and exceptions are for datasets. Nothing was asked for. "
+                f"To see those that concern it: kestrel erase --list {did}"
+            )
     filed = Filed({}, [], [])
     for cell, own in await by_home(call, [one.did for one in body.dids]):
         found = await call.step(own, list[tuple[Did, str, bool]], partial(ask, names=own), at=cell)
