@@ -6,7 +6,7 @@
 
 **Cause.** `making_way.being_vacated` left out the stores of a rule that was stuck in a drain, so that two such could not wait for each other.
 
-**Fix.** The exception is gone. Two rules that wait for each other lose nothing, and each says that the other's copy is in its way.
+**Fix.** The exception is gone from that bar. A first try also took it from the test of whether a way is being made, so a stuck rule's own old copy kept others from making way for it. Two rules that wait for each other lose nothing, and each says that the other's copy is in its way.
 
 **Cost.** An operator must give such a pair another heir.
 

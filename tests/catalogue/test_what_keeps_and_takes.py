@@ -134,8 +134,11 @@ async def test_a_subscription_to_existing_data_passes_over_what_is_being_erased(
     if undone:
         await undo(rig, "set")
     assert list(await ruled(rig)) == ["set"] * undone
-    await wait_months(rig)
-    assert bool(rig.on_disk("f")) == undone
+    await pass_time(rig, 4 * DAY)
+    await expire(rig)
+    assert await sql(rig, "SELECT state::text FROM all_dids WHERE name = 'f'") == [
+        ("registered" if undone else "erased",)
+    ]
 
 
 async def test_a_campaign_passes_over_a_dataset_whose_owner_has_said_delete_after(rig):

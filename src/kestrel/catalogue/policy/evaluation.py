@@ -282,6 +282,8 @@ class _Coverage:
         locking = self._rules.keys() & {lock.rule for lock in alike[0].locks}
         if not (self._grid.closed and any(making_way.yields(self._rules[id_]) for id_ in locking)):
             return set()
+        if making_way.is_being_made(self._grid, apart.rules, alike):
+            return set()
         others, above = apart.company(alike), {id_: self._rules[id_] for route in routes.values() for id_ in route}
         for rule in (self._as_it_applies(*choice) for choice in choices.items()):
             if not (needed := self._needed(apart, others, rule, alike[0], routes)):
@@ -294,8 +296,8 @@ class _Coverage:
         return set()
 
     def _needed(self, apart: Apartness, others: Company, rule: Rule, file: File, routes: Choices) -> Set[int]:
-        """Others' stores, without one of which the rule has nowhere to go. None while a way is being made."""
-        if others.being_vacated or not (seat := others.seats.get(rule.id)):
+        """Others' stores, without one of which the rule has nowhere to go."""
+        if not (seat := others.seats.get(rule.id)):
             return set()
         chosen, short = _chosen(rule, routes), any(lock.rule == rule.id and lock.store < 0 for lock in file.locks)
         states = MoveState if short else (MoveState.DUE, MoveState.MOVING)  # A file may join once the drain is over.

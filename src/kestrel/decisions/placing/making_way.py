@@ -7,6 +7,7 @@ from collections import Counter
 from collections.abc import Callable, Collection, Iterable, Mapping
 from itertools import pairwise
 
+from kestrel.decisions.deletion.sparing import stuck_rules
 from kestrel.decisions.files.consequences import guards
 from kestrel.decisions.files.locking import Purse, Relocking
 from kestrel.decisions.placing.company import Company
@@ -25,6 +26,12 @@ def being_vacated(grid: Grid, rules: Mapping[int, Rule], alike: list[File]) -> f
     """The open stores at which a rule keeps a copy until its next one is made. Two such may wait for each other."""
     left = {lock.store for lock in alike[0].locks if lock.leaving and not lock.at_stop and lock.rule in rules}
     return frozenset(store for store in left - grid.closed if any(guards(file, store) for file in alike))
+
+
+def is_being_made(grid: Grid, rules: Mapping[int, Rule], alike: list[File]) -> bool:
+    """Whether some store is about to come free. One that a rule keeps while it is stuck in a drain is not."""
+    stuck = {id_ for id_ in stuck_rules(alike[0]) & rules.keys() if rules[id_].has_move(Reason.DRAIN)}
+    return bool(being_vacated(grid, {id_: rules[id_] for id_ in rules.keys() - stuck} if stuck else rules, alike))
 
 
 class Way:
