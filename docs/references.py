@@ -1,4 +1,4 @@
-"""Writes cli.md, settings.md, known-issues.md and the index of the journal's bugs: `make docs`."""
+"""Writes cli.md, settings.md, the README's known issues and the index of the journal's bugs: `make docs`."""
 
 import inspect
 import re
@@ -11,6 +11,7 @@ from kestrel.__main__ import cli
 from kestrel.model.settings import SETTINGS
 
 DOCS = Path(__file__).parent
+README, LAST_SECTION = DOCS.parent / "README.md", "## Known issues"
 BUGS = DOCS.parent / "journal/bugs/README.md"
 NOTICE = "<!-- Written by `make docs`. Edit the code, not this page. -->"
 BUGS_NOTICE = "<!-- Written by `make docs`. Edit the pages in journal/bugs, not this one. -->"
@@ -83,23 +84,25 @@ def bug_pages() -> dict[str, str]:
     return {page.stem: page.read_text() for page in pages}
 
 
-def known_issues_page() -> str:
+def readme() -> str:
+    """Its last section is written here."""
     general = (
-        "These bugs are open. Each has a test that is expected to fail. The quick ones run with the other tests, and "
-        "`make known` runs the rest. Some of those depend on timing, and do not show in every run. "
-        "What no design can mend is [with the promises](promises.md#what-no-design-can-mend)."
+        "These bugs are open, the worst first. Each has a test that is expected to fail. The quick ones run with the "
+        "other tests, and `make known` runs the rest. Some of those depend on timing, and do not show in every run. "
+        "What no design can mend is [with the promises](docs/promises.md#what-no-design-can-mend)."
     )
     rows: dict[str, list[str]] = {kind: [] for kind in KINDS}
     for name, page in bug_pages().items():
         if known := KNOWN.search(page):
-            meaning = known[2].removesuffix(".").replace("](../../docs/", "](")
-            rows[known[1]].append(f"| [`{name}`](../journal/bugs/{name}.md) | {meaning} |")
+            meaning = known[2].removesuffix(".").replace("](../../", "](")
+            rows[known[1]].append(f"| [`{name}`](journal/bugs/{name}.md) | {meaning} |")
     tables = (
-        "\n".join([f"## {KINDS[kind]}", "| Bug | What happens |", "|---|---|", *some])
+        "\n".join([f"### {KINDS[kind]}", "| Bug | What happens |", "|---|---|", *some])
         for kind, some in rows.items()
         if some
     )
-    return "\n\n".join(["# Known issues", BUGS_NOTICE, general, *tables]) + "\n"
+    above = README.read_text().partition(LAST_SECTION)[0].rstrip()
+    return "\n\n".join([above, LAST_SECTION, BUGS_NOTICE, general, *tables]) + "\n"
 
 
 def bugs_page() -> str:
@@ -117,7 +120,7 @@ def bugs_page() -> str:
 PAGES = {
     DOCS / "cli.md": cli_page,
     DOCS / "settings.md": settings_page,
-    DOCS / "known-issues.md": known_issues_page,
+    README: readme,
     BUGS: bugs_page,
 }
 

@@ -1,6 +1,6 @@
 # What became of the 49 worst bugs of version 0.5?
 
-Fixing guard by guard had stopped converging, so the list was fixed, and each group got one mechanism. **41 are closed, and 8 are limits with a proof.** None is among the [known issues](../docs/known-issues.md).
+Fixing guard by guard had stopped converging, so the list was fixed, and each group got one mechanism. **41 are closed, and 8 are limits with a proof.** None is among the [known issues](../README.md#known-issues).
 
 | Mechanism | Closed | Narrowed to a limit | What it costs users |
 |---|---|---|---|

@@ -14,7 +14,7 @@ README = (ROOT / "README.md").read_text()
 def test_the_readmes_commands_work(tmp_path):
     blocks = re.findall(r"```sh\n(.*?)```", README, re.DOTALL)
     *commands, down = [line for block in blocks for line in block.splitlines() if not line.startswith("make ")]
-    commands += re.findall(r"`(kestrel [^`]+)`", README)
+    commands += re.findall(r"`(kestrel [^`]+)`", README.partition("## Known issues")[0])
     shutil.copytree(ROOT / "docs", tmp_path / "docs")
     environment = {key: value for key, value in os.environ.items() if not key.startswith("KESTREL_DIR")} | {
         "PATH": f"{Path(sys.executable).parent}{os.pathsep}{os.environ['PATH']}",
@@ -35,6 +35,6 @@ def test_the_readmes_commands_work(tmp_path):
 
 
 def test_the_readme_links_to_every_page_and_to_nothing_missing():
-    links = {link for link in re.findall(r"\]\(([^)]+)\)", README) if "://" not in link}
+    links = {link.partition("#")[0] for link in re.findall(r"\]\(([^)]+)\)", README) if "://" not in link}
     assert [link for link in links if not (ROOT / link).exists()] == []
     assert {f"docs/{page.name}" for page in (ROOT / "docs").glob("*.md")} <= links

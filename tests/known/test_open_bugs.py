@@ -53,8 +53,8 @@ def test_the_bug_does_not_show(script, releases):
 
 def known_issues():
     """The slugs in the first column of its tables, and the limits that have a proof."""
-    pages = (ROOT / "docs/known-issues.md").read_text() + (ROOT / "docs/promises.md").read_text()
-    return set(re.findall(r"^\| \[`(.*?)`\]\(\.\./journal/bugs/", pages, re.MULTILINE))
+    pages = (ROOT / "README.md").read_text() + (ROOT / "docs/promises.md").read_text()
+    return set(re.findall(r"^\| \[`(.*?)`\]\((?:\.\./)?journal/bugs/", pages, re.MULTILINE))
 
 
 def expected_failures():
