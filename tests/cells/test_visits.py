@@ -9,7 +9,7 @@ import pytest
 
 from kestrel.catalogue.cells import bulletins
 from kestrel.catalogue.db import connections, database
-from kestrel.catalogue.db.transaction import Tx
+from kestrel.catalogue.db.transaction import Away, Tx
 from kestrel.daemons import steward
 from kestrel.model.errors import ServiceUnavailable
 from kestrel.runner import process, visits
@@ -95,12 +95,14 @@ async def test_a_cell_whose_watch_failed_does_not_stay_silent(cells, visitor):
     assert not there.db.silent
 
 
-@pytest.mark.parametrize("step", ["keep_up", "watch"])
-async def test_a_cell_that_has_yet_to_migrate_is_only_unavailable(cells, visitor, step):
+async def test_a_cell_that_has_yet_to_migrate_is_only_away(cells, visitor):
     await sql(cells[1], "DELETE FROM migrations WHERE name LIKE '1030%'")
     (visit := visits.Visit(visitor.at(1))).hear()
-    with pytest.raises(ServiceUnavailable):
-        await visits._if_migrated(getattr(visit, step))
+    with pytest.raises(ServiceUnavailable, match=r"Cell 1 .* is being upgraded"):
+        await visit.keep_up()
+    assert not await visitor.db.cell(1).commits_promptly()  # So its watch finds it silent.
+    with pytest.raises(Away):
+        await visitor.db.glance(1, lambda tx: tx.value("SELECT 1"))
 
 
 async def test_a_cell_that_cannot_commit_has_no_bulletin(cells, monkeypatch):

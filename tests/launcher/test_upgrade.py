@@ -71,7 +71,7 @@ def test_a_running_cluster_of_the_last_release_is_upgraded(tmp_path, shape):
                 with socket.socket() as probe:
                     assert probe.connect_ex((address.hostname, address.port)) != errno.ECONNREFUSED
         done = upgrading.result()
-        assert done["finalised"] and done["applied"] and not done["old_supervisor"]
+        assert done["finalised"] and done["applied"]
         assert not old & processes(cluster, *ours) and releases(cluster) == {kestrel.__version__}
         assert "ha" in shape or pids(cluster, "catalogue") == servers
         cluster.cli("rule", "add", "demo:old", "one copy at B", "--wait")

@@ -23,6 +23,7 @@ from kestrel.launcher.processes.readiness import wait_until_serving
 from kestrel.launcher.processes.roster import Roster, Running
 from kestrel.launcher.processes.supervisor import Program, Supervisor
 from kestrel.launcher.restoring import backing_up
+from kestrel.model.node import LAUNCHED_ROLES
 
 log = logging.getLogger(__name__)
 
@@ -43,7 +44,8 @@ class Machine:
         for group in self._groups:
             group.check()
         if not adopt:
-            require_free(self._plan.bind, self._plan.ports())
+            relieved = {self._plan.api_port} if renewal.is_under_way(self._directory) else set()
+            require_free(self._plan.bind, (port for port in self._plan.ports() if port not in relieved))
             shutil.rmtree(self._directory.holds, ignore_errors=True)
         stop, renew = asyncio.Event(), asyncio.Event()
         asyncio.get_running_loop().add_signal_handler(renewal.SIGNAL, renew.set)
@@ -60,6 +62,7 @@ class Machine:
                 renewing = asyncio.create_task(self._renew_when_asked(renew, supervisor, owner))
                 stopped.add_done_callback(lambda _: renewing.cancel())
                 await self._start_or_fail(supervisor, others, stopped)
+                await supervisor.dismiss(LAUNCHED_ROLES, self._services())
                 others.watch_plan()
                 supervisor.declare_ready()
                 on_ready(self._closed)
@@ -68,6 +71,10 @@ class Machine:
                 reporting.cancel()
         finally:
             clear_leftovers(self._directory, self._plan)
+
+    def _services(self) -> set[str]:
+        folders = [self._directory, *(group.directory for group in self._plan.groups(self._directory))]
+        return {program.name for folder in folders for program in programs.services(self._plan, folder)}
 
     async def _renew_when_asked(self, asked: asyncio.Event, supervisor: Supervisor, owner: Running | None) -> None:
         await asked.wait()

@@ -2,27 +2,31 @@
 
 import asyncio
 from collections.abc import Callable
-from contextlib import AsyncExitStack, nullcontext
+from contextlib import AsyncExitStack
 
 from msgspec import Struct
 
 from kestrel.catalogue.db import migrate, releases
 from kestrel.catalogue.db.database import side_by_side
+from kestrel.launcher.across_cells import vouching
+from kestrel.launcher.database import founding
+from kestrel.launcher.database.catalogues import Replicated
+from kestrel.launcher.deadlines import waiting_for
 from kestrel.launcher.directory import Directory
 from kestrel.launcher.errors import LaunchError
-from kestrel.launcher.ha import holes
+from kestrel.launcher.ha import eras, holes
 from kestrel.launcher.planning.plan import Plan
-from kestrel.launcher.processes import relief, renewal, restarts
+from kestrel.launcher.processes import relief, renewal, restarts, vitals
 from kestrel.launcher.processes.readiness import wait_until_serving
-from kestrel.launcher.processes.roster import Entry, Roster
+from kestrel.launcher.processes.roster import KEEP_RUNNING, Entry, Roster
 from kestrel.model.node import API_ROLES, LAUNCHED_ROLES
 
 _DAEMONS = set(LAUNCHED_ROLES) - set(API_ROLES)
-_KEEP_RUNNING = ("catalogue", "store")  # A lone PostgreSQL has none of our code, and stand-ins play the sites.
 _COMPARE_FIRST = (
     "This catalogue's nodes must be compared once, which needs a stop. Stop Kestrel on every machine, and start it "
     "again. See docs/upgrading.md. Nothing was changed."
 )
+_NOT_HERE = "This catalogue is older than 0.5. Begin on one of its own machines. Nothing was changed."
 
 
 class Outcome(Struct):
@@ -30,35 +34,57 @@ class Outcome(Struct):
     restarted: list[str] = []
     finalised: bool = False
     older: list[str] = []  # The releases and hosts that the last step waits for.
-    old_supervisor: bool = False
 
 
 async def upgrade(directory: Directory, report: Callable[[str], None], *, finalise: bool) -> Outcome:
-    """Each step may be repeated."""
-    plan, outcome = Plan.load(directory), Outcome(old_supervisor=not renewal.is_possible(directory))
-    url = plan.groups(directory)[0].url if plan.catalogue else None
-    before = Roster.load(directory)
-    async with AsyncExitStack() as stack:
-        if url and (needed := await _needed(plan, directory, url)):
-            pauses = not all(map(migrate.expands, needed))
-            report(f"Migrating the catalogue{', which ends the older processes' * pauses} ...")
-            await stack.enter_async_context(relief.ready_for_migration(directory) if pauses else nullcontext())
-            outcome.applied = await releases.expand(url)
-        if not outcome.old_supervisor:
-            report("Renewing the supervisor ...")
-            await renewal.renew(directory)
-        apis = [name for name, entry in before.entries.items() if entry.role == "api"]
-        await wait_until_serving(plan, directory, apis)
-    old = [entry for entry in await restarts.choose(directory, ()) if _still_runs(entry, before)]
-    await _roll_daemons(plan, directory, [entry for entry in old if entry.role in _DAEMONS], report)
-    rest = [entry for entry in old if entry.role not in _DAEMONS]
-    await restarts.roll(directory, rest, lambda name: report(f"Restarting {name} ..."))
-    outcome.restarted = [entry.name for entry in old]
-    if url and finalise:
-        applied, older = await releases.finalise(url)
-        outcome.applied += applied
-        outcome.finalised, outcome.older = not older, sorted(map(str, older))
+    """It may be killed at any step, and repeated."""
+    plan, outcome = Plan.load(directory), Outcome()
+    async with renewal.turn(directory, report) as lock, AsyncExitStack() as until_rolled:
+        stops, before = renewal.needs_stop(directory), Roster.load(directory)
+        url = plan.groups(directory)[0].url if plan.catalogue else None
+        async with AsyncExitStack() as until_renewed:
+            needed = await _needed(plan, directory) if url else set()
+            if (pauses := not all(map(migrate.expands, needed))) or stops:
+                await until_renewed.enter_async_context(relief.ready_for_migration(directory))
+            if url and needed:
+                report(f"Migrating the catalogue{', which ends the older processes' * pauses} ...")
+                outcome.applied = await releases.expand(url, report)
+            if plan.cells and not before.release:
+                until_rolled.callback(asyncio.create_task(vouching.keep_trying(plan.groups(directory))).cancel)
+            if stops:
+                await restarts.prepare_to_stop_all(plan, directory)
+            report(
+                "Restarting the supervisor of 0.5 with all its processes ..."
+                if stops
+                else "Renewing the supervisor ..."
+            )
+            await renewal.renew(directory, lock)
+        old = [entry for entry in await restarts.choose(directory, ()) if _still_runs(entry, before)]
+        await _roll_daemons(plan, directory, [entry for entry in old if entry.role in _DAEMONS], report)
+        rest = [entry for entry in old if entry.role not in _DAEMONS]
+        await restarts.roll(directory, rest, lambda name: report(f"Restarting {name} ..."))
+        outcome.restarted = list(Roster.load(directory).entries) if stops else [entry.name for entry in old]
+        if url:
+            await _record(plan, directory)
+        if url and finalise:
+            applied, older = await releases.finalise(url, _hosts(plan, directory))
+            outcome.applied += applied
+            outcome.finalised, outcome.older = not older, sorted(map(str, older))
     return outcome
+
+
+async def _record(plan: Plan, directory: Directory) -> None:
+    """The supervisor would only do so within a minute."""
+    async with waiting_for("the catalogue"):
+        await vitals.report(directory, {})
+        if plan.cells:
+            await vouching.try_for_all(plan.groups(directory))
+
+
+def _hosts(plan: Plan, directory: Directory) -> set[str]:
+    """Those that are known to have a supervisor."""
+    nodes = (node for group in plan.groups(directory) for node in group.nodes.values() if eras.is_whole(node))
+    return {one.host for node in nodes for one in node.group} if plan.deployed else set()
 
 
 async def _roll_daemons(plan: Plan, directory: Directory, left: list[Entry], report: Callable[[str], None]) -> None:
@@ -66,18 +92,25 @@ async def _roll_daemons(plan: Plan, directory: Directory, left: list[Entry], rep
     while wave := list({(entry.cell, entry.role): entry for entry in left}.values()):
         report(f"Restarting {', '.join(names := [entry.name for entry in wave])} ...")
         await asyncio.gather(*(asyncio.to_thread(entry.stop) for entry in wave))
-        await wait_until_serving(plan, directory, names)
+        async with waiting_for(f"{', '.join(names)} to serve"):
+            await wait_until_serving(plan, directory, names)
         left = [entry for entry in left if entry not in wave]
 
 
-async def _needed(plan: Plan, directory: Directory, url: str) -> set[str]:
+async def _needed(plan: Plan, directory: Directory) -> set[str]:
+    groups = plan.groups(directory)
+    async with waiting_for("the catalogue"):  # An earlier try may just have restarted it.
+        await founding.wait_until_founded(url := groups[0].url)
     needed = set[str]().union(*await side_by_side(map(migrate.needed, await releases.cell_urls(url))))
-    own = [group.admin_url for group in plan.groups(directory) if group.nodes and group.admin_url]
+    own = [group.admin_url for group in groups if group.nodes and group.admin_url]
     if needed and any(await asyncio.gather(*map(holes.may_have_one, own))):
         raise LaunchError(_COMPARE_FIRST)
+    unchecked = not own and isinstance(groups[0].catalogue, Replicated) and not all(map(migrate.expands, needed))
+    if unchecked and await holes.is_older_than_0_5(url):
+        raise LaunchError(_NOT_HERE)
     return needed
 
 
 def _still_runs(entry: Entry, before: Roster) -> bool:
     earlier = before.entries.get(entry.name)
-    return entry.role not in _KEEP_RUNNING and bool(earlier and earlier.find())
+    return entry.role not in KEEP_RUNNING and bool(earlier and earlier.find())

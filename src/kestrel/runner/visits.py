@@ -4,15 +4,12 @@ It goes by the stewards' bulletins. It turns to a cell itself only while they st
 """
 
 import asyncio
-from collections.abc import Awaitable, Callable
 from datetime import timedelta
 from functools import partial
 
 from kestrel.catalogue.cells import bulletins
 from kestrel.catalogue.cells.bulletins import Bulletin
-from kestrel.catalogue.db.migrate import UnknownSchema
 from kestrel.catalogue.queues.workers import BEAT
-from kestrel.model.errors import ServiceUnavailable
 from kestrel.runner.context import Context
 from kestrel.runner.pace import PROMPT
 from kestrel.runner.process import beat
@@ -67,12 +64,8 @@ async def attend_others(context: Context) -> None:
         for cell in context.db.grid.cells.keys() - {0, *visits}:
             visits[cell] = visit = Visit(there := context.at(cell))
             loops.create_task(there.wakeups.run())
-            loops.create_task(
-                there.repeat(
-                    partial(_if_migrated, visit.keep_up), every=2 * BEAT, woken_by=visit.heard, patience=PROMPT
-                )
-            )
-            loops.create_task(there.repeat(partial(_if_migrated, visit.watch), every=BEAT))
+            loops.create_task(there.repeat(visit.keep_up, every=2 * BEAT, woken_by=visit.heard, patience=PROMPT))
+            loops.create_task(there.repeat(visit.watch, every=BEAT))
         found = await context.db.peek(bulletins.recent)
         for cell, visit in visits.items():
             visit.hear(*found.get(cell, ()))
@@ -83,14 +76,6 @@ async def attend_others(context: Context) -> None:
     async with asyncio.TaskGroup() as loops:
         loops.create_task(context.repeat(partial(_tell_what_is_led, context), every=TELL_EVERY))
         await context.repeat(listen, every=BEAT)
-
-
-async def _if_migrated(step: Callable[[], Awaitable[None]]) -> None:
-    """In an upgrade, cell 0 may be ready before the others."""
-    try:
-        await step()
-    except* UnknownSchema as errors:
-        raise ServiceUnavailable(str(errors.exceptions[0])) from None
 
 
 async def _tell_what_is_led(context: Context) -> None:

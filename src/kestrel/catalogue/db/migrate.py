@@ -10,8 +10,9 @@ So that an upgrade needs no stop, a release has two kinds, known by their names:
 
 import asyncio
 import json
+import random
 import sys
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Sequence
 from contextlib import asynccontextmanager
 from importlib.util import module_from_spec, spec_from_file_location
 from pathlib import Path
@@ -45,6 +46,10 @@ _FREEZE_LIMIT = "SET LOCAL idle_in_transaction_session_timeout = '60s'"
 # for it already has its snapshot, and would see the old version of a row that was only updated. A table that was
 # rewritten is empty to it, so its process looks at the schema again.
 _TURN_AWAY = "ALTER TABLE grid_version ALTER version TYPE bigint USING version + 1"
+# Not vacuum, which gives way, nor prepared transactions, which are settled.
+_HOLDING_TABLES = """SELECT virtualtransaction FROM pg_locks WHERE locktype = 'relation' AND pid <> pg_backend_pid()
+    AND database = (SELECT oid FROM pg_database WHERE datname = current_database())
+    GROUP BY 1 HAVING NOT bool_or(mode = 'ShareUpdateExclusiveLock')"""
 _OWE_TO_PARTS = """DO $$ BEGIN IF to_regclass('owed_to_parts') IS NOT NULL THEN
     WITH changed AS (DELETE FROM unsent RETURNING *) INSERT INTO owed_to_parts TABLE changed ON CONFLICT DO NOTHING;
 END IF; END $$"""
@@ -52,6 +57,11 @@ END IF; END $$"""
 
 class UnknownSchema(KestrelError):
     pass
+
+
+class KeptWaiting(KestrelError):
+    def __init__(self) -> None:
+        super().__init__("A long transaction, such as a backup, keeps the migration waiting. Nothing was changed.")
 
 
 def expands(name: str) -> bool:
@@ -75,9 +85,12 @@ async def needed(url: str) -> list[str]:
         connection.terminate()
 
 
-async def migrate(url: str, *, finalising: bool = True) -> list[str]:
-    """Brings the schema up to date, and returns the names of the migrations that were applied."""
-    connection = await connect_to_primary(url)
+async def migrate(url: str, *, finalising: bool = True, reserved: asyncpg.Connection | None = None) -> list[str]:
+    """Brings the schema up to date, and returns the names of the migrations that were applied.
+
+    It uses and ends the connection that has been `reserved`, if there is one.
+    """
+    connection = reserved or await connect_to_primary(url)
     try:
         await _check_server(connection)
         await connection.execute(f"{_TAKE_TURNS}; {_TABLE}")
@@ -97,9 +110,24 @@ async def migrate(url: str, *, finalising: bool = True) -> list[str]:
                 return [migration.stem for migration in missing]
             await connection.execute("ROLLBACK")
             await asyncio.sleep(pause)
-        raise KestrelError("A long transaction, such as a backup, keeps the migration waiting. Nothing was changed.")
+        raise KeptWaiting
     finally:
         connection.terminate()
+
+
+async def reserve(connections: Sequence[asyncpg.Connection]) -> None:
+    """Returns once no backup runs in any of their cells. None begins in one until its connection ends."""
+    while not all([await one.fetchval(f"SELECT pg_try_advisory_lock({_SCHEMA_LOCK})") for one in connections]):
+        for one in connections:  # A backup that has one cell may be waiting for another.
+            await one.execute("SELECT pg_advisory_unlock_all()")
+        await asyncio.sleep(random.uniform(0.1, 0.5))
+
+
+async def outwait_transactions(connection: asyncpg.Connection) -> None:
+    """Those that have a table now. It holds none of them up."""
+    running = {id_ for (id_,) in await connection.fetch(_HOLDING_TABLES)}
+    while running := running.intersection(id_ for (id_,) in await connection.fetch(_HOLDING_TABLES)):
+        await asyncio.sleep(0.1)
 
 
 async def migrate_privately(connection: asyncpg.Connection) -> None:

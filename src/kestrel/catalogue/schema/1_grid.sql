@@ -172,7 +172,9 @@ CREATE TABLE machines (
     host             text PRIMARY KEY,
     seen_at          timestamptz NOT NULL,
     certificates_end timestamptz NOT NULL,  -- The first of them, by the time of day.
-    disks            jsonb NOT NULL  -- Of its catalogue nodes.
+    disks            jsonb NOT NULL,  -- Of its catalogue nodes.
+    release          text,  -- Of its supervisor and all its processes. Null if they differ.
+    release_at       timestamptz  -- Before `seen_at` if a supervisor that records none has come back.
 );
 
 -- Removed stores. Rules go on naming them, and go to their heirs.

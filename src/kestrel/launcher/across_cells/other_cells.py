@@ -80,11 +80,7 @@ class OtherCells:
             self._watching.append(asyncio.create_task(vouching.keep_vouched(groups, self._vouch)))
 
     async def _vouch(self) -> None:
-        """A cell 0 from before the others joined knows of nobody to ask."""
-        first, *further = self._groups
-        if why := await cells.close_if_any_unlisted(first, [group for group in further if group.was_seen_to_join]):
-            log.warning("%s", why)
-        await vouching.try_once(first)
+        await vouching.try_for_all(self._groups)
 
     async def begin(self) -> None:
         """Returns when the API may start, which is once the directory has its cells."""

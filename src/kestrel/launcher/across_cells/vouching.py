@@ -12,6 +12,7 @@ from kestrel.catalogue.db.connections import CONNECTION_ERRORS
 from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.db.primary import CONNECT_TIMEOUT, Server, at_server
 from kestrel.catalogue.restoring import mending
+from kestrel.launcher.across_cells import cells
 from kestrel.launcher.database.group import Group
 from kestrel.launcher.database.postgres import OWNER, connected
 from kestrel.model.errors import KestrelError
@@ -33,6 +34,22 @@ async def try_once(first: Group) -> vouching.Outcome:
             log.warning("%s", outcome.behind)
         return outcome
     return vouching.Outcome(awaited=0)
+
+
+async def try_for_all(groups: Sequence[Group]) -> vouching.Outcome:
+    """A cell 0 from before the others joined knows of nobody to ask."""
+    first, *further = groups
+    if why := await cells.close_if_any_unlisted(first, [group for group in further if group.was_seen_to_join]):
+        log.warning("%s", why)
+    return await try_once(first)
+
+
+async def keep_trying(groups: Sequence[Group]) -> None:
+    """For an upgrade, since the directory's server may be under a supervisor of 0.5. Runs until it is cancelled."""
+    while True:
+        with suppress(*_OUTAGES):
+            await try_for_all(groups)
+        await asyncio.sleep(_EVERY)
 
 
 async def keep_vouched(groups: Sequence[Group], vouch: Vouch) -> None:

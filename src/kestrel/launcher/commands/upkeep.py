@@ -98,7 +98,7 @@ def migrate(directory: Directory) -> None:
     from kestrel.launcher.database import unmarked_stores
     from kestrel.launcher.database.own_server import prepare
 
-    applied = in_catalogue(releases.expand(url := node_config(directory).database_url))
+    applied = in_catalogue(releases.expand(url := node_config(directory).database_url, output.warn))
     finals, older = in_catalogue(releases.finalise(url))
     applied += finals
     for note in in_catalogue(prepare(url)):
@@ -120,8 +120,8 @@ def migrate(directory: Directory) -> None:
 def upgrade(directory: Directory, finalise: bool) -> None:
     """Bring a running cluster to the installed release. With several machines, run it on each in turn.
 
-    It migrates the catalogue, and restarts this machine's processes in turn. Once no process of the release
-    before is left on any machine, it finalises the upgrade.
+    It migrates the catalogue, and restarts this machine's processes in turn. Once no process or supervisor of
+    the release before is left on any machine, it finalises the upgrade.
     """
     import msgspec
 
@@ -136,8 +136,6 @@ def upgrade(directory: Directory, finalise: bool) -> None:
         lines.append(f"Next, run `kestrel upgrade` where earlier releases still run: {', '.join(done.older)}.")
     if not finalise:
         lines.append("To finalise the upgrade, run `kestrel migrate`.")
-    if done.old_supervisor:
-        lines.append("The supervisor is still the old one. Restart it soon, as by: systemctl restart kestrel")
     output.show({"release": kestrel.__version__} | msgspec.to_builtins(done), "\n".join(lines))
     if done.applied and (notice := unmarked_stores.notice(Plan.load(directory).groups(directory)[0].url)):
         output.warn(notice)

@@ -41,8 +41,12 @@ async def may_have_one(admin_url: str) -> bool:
     async with connected(admin_url) as admin:
         if await admin.fetchval(_DONE) or not await admin.fetchval(_HAD_BACKUP):
             return False
+    return await is_older_than_0_5(with_database(admin_url, OWNER))
+
+
+async def is_older_than_0_5(url: str) -> bool:
     with suppress(asyncpg.UndefinedTableError):
-        async with connected(with_database(admin_url, OWNER)) as connection:
+        async with connected(url) as connection:
             return bool(await connection.fetchval(_FOUNDED_BEFORE_0_5))
     return False
 

@@ -18,7 +18,7 @@ from kestrel.launcher.directory import Directory
 from kestrel.launcher.planning.plan import Plan
 from kestrel.launcher.processes import renewal
 from kestrel.launcher.processes.readiness import api_is_serving
-from kestrel.launcher.processes.roster import Entry, Roster, Running
+from kestrel.launcher.processes.roster import STARTED_BY, Entry, Roster, Running
 from kestrel.launcher.processes.supervisor import kestrel_run
 from kestrel.net import kept_port
 
@@ -80,7 +80,8 @@ async def _start_like(directory: Directory, entry: Entry, *options: str) -> asyn
         environment, user, group = renewal.environment_of(original), original.uids().real, original.gids().real
     except psutil.Error:
         return None
-    environment.pop(kept_port.VARIABLE, None)
+    for name in kept_port.VARIABLE, STARTED_BY:  # It must outlive a supervisor that is restarted.
+        environment.pop(name, None)
     with directory.log(entry.name).open("ab") as output:
         return await asyncio.create_subprocess_exec(
             *tether.command(*await kestrel_run(entry.role, *options)(False)),

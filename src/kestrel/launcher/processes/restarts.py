@@ -8,6 +8,7 @@ from pathlib import Path
 import psutil
 
 from kestrel.launcher.database.founding import wait_until_founded
+from kestrel.launcher.deadlines import waiting_for
 from kestrel.launcher.directory import Directory
 from kestrel.launcher.errors import LaunchError
 from kestrel.launcher.ha import eras, switch_over
@@ -68,12 +69,21 @@ async def roll(directory: Directory, entries: Sequence[Entry], report: Callable[
         if entry.role == "etcd" and not entry.running and _in_interim(plan, directory):
             continue
         report(name)
-        await _wait_for_catalogue(plan, directory, entry, but_own=entry.role == "etcd")  # It may be the one that hangs.
-        await _hand_over(plan, directory, entry)
-        async with relieved(plan, directory, entry):
+        async with waiting_for(f"the catalogue's other nodes to be able to stand in for {name}"):
+            await _wait_for_catalogue(plan, directory, entry, but_own=entry.role == "etcd")  # It may be what hangs.
+            await _hand_over(plan, directory, entry)
+        async with relieved(plan, directory, entry), waiting_for(f"{name} to serve"):
             await asyncio.to_thread(entry.stop)
             await wait_until_serving(plan, directory, [name])
-        await _wait_for_catalogue(plan, directory, entry)
+            await _wait_for_catalogue(plan, directory, entry)
+
+
+async def prepare_to_stop_all(plan: Plan, directory: Directory) -> None:
+    """Returns once the catalogue can do without this machine."""
+    for entry in Roster.load(directory).entries.values():
+        if entry.role == "patroni" and plan.deployed:
+            async with waiting_for(f"the catalogue's other nodes to be able to stand in for {entry.name}"):
+                await _wait_for_catalogue(plan, directory, entry, but_own=True)
 
 
 async def _hand_over(plan: Plan, directory: Directory, entry: Entry) -> None:

@@ -15,6 +15,7 @@ from kestrel.client.private_files import NO_ROOM, write_private
 from kestrel.launcher.directory import Directory
 
 STARTED_BY = "KESTREL_STARTED_BY"  # In each program's environment.
+KEEP_RUNNING = ("catalogue", "store")  # A lone PostgreSQL has none of our code, and stand-ins play the sites.
 
 
 class Running(msgspec.Struct, frozen=True):
@@ -59,6 +60,7 @@ class Entry(msgspec.Struct):
     running: Running | None = None
     restarts: int = 0
     cell: int = 0
+    release: str = ""  # Of the supervisor that started its process, from 0.7 on.
 
     def find(self) -> psutil.Process | None:
         return self.running.find() if self.running else None
@@ -106,6 +108,11 @@ class Roster(msgspec.Struct):
 
     def find_supervisor(self) -> psutil.Process | None:
         return self.supervisor.find() if self.supervisor else None
+
+    def common_release(self) -> str | None:
+        """Of the supervisor and of all that an upgrade restarts. None if they differ."""
+        own = (entry.release for entry in self.entries.values() if entry.role not in KEEP_RUNNING and entry.find())
+        return self.release if self.release and {*own} <= {self.release} else None
 
 
 def postmaster_pid(data: Path) -> int | None:

@@ -7,7 +7,7 @@ import signal
 import socket
 import sys
 import time
-from collections.abc import Awaitable, Callable, Coroutine, Iterable, Iterator, Mapping
+from collections.abc import Awaitable, Callable, Collection, Coroutine, Iterable, Iterator, Mapping
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -136,6 +136,14 @@ class Supervisor:
         """Returns when the old process is gone."""
         await asyncio.to_thread(self._roster.entries[name].stop)
 
+    async def dismiss(self, roles: Collection[str], planned: Collection[str]) -> None:
+        """Ends and forgets the predecessor's programs in these roles that are no longer planned."""
+        for entry in [one for one in self._roster.entries.values() if one.role in roles and one.name not in planned]:
+            if entry.running:
+                await asyncio.gather(asyncio.to_thread(entry.stop), _Adopted(entry.running).wait())
+            del self._roster.entries[entry.name]
+            self._changed.set()
+
     def note_cell(self, cell: int, awaited: str) -> None:
         self._roster.cells[cell] = awaited
         self._changed.set()
@@ -172,7 +180,7 @@ class Supervisor:
             program.role, program.name, program.stop_signal, program.patience, cell=program.cell
         )
         if earlier:
-            entry.running, entry.restarts = earlier.running, earlier.restarts
+            entry.running, entry.restarts, entry.release = earlier.running, earlier.restarts, earlier.release
         failures = 0
         while True:
             while (self._directory.holds / program.name).exists() and not entry.running:
@@ -252,7 +260,7 @@ class Supervisor:
             )
         if program.background:
             _give_way(child.pid)
-        entry.running = Running.of(child.pid)
+        entry.running, entry.release = Running.of(child.pid), self._roster.release
         self._changed.set()
         return await self._attend(program, entry, child)
 

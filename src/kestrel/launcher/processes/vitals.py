@@ -1,11 +1,10 @@
-"""A supervisor's reports of what will stop its machine if nobody acts: certificates that end, and disks that fill."""
+"""A supervisor's reports of its release, and of what will stop its machine: certificates that end, disks that fill."""
 
 import asyncio
 import logging
 import shutil
 import time
 from contextlib import closing, suppress
-from functools import partial
 
 from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.views import machines
@@ -13,6 +12,7 @@ from kestrel.decisions.nodes.fitness import FreeTrend
 from kestrel.launcher.directory import Directory
 from kestrel.launcher.planning import certificates
 from kestrel.launcher.planning.plan import Plan
+from kestrel.launcher.processes.roster import Roster
 from kestrel.model.errors import ServiceUnavailable
 from kestrel.model.measures import Disk, Machine
 
@@ -25,13 +25,18 @@ async def keep_reporting(directory: Directory) -> None:
     trends: dict[str, FreeTrend] = {}
     while True:
         try:
-            plan = await asyncio.to_thread(Plan.load, directory)
-            machine = await asyncio.to_thread(_measure, plan, directory, trends)
-            with suppress(ServiceUnavailable), closing(Database(plan.database_url(directory), "vitals", size=1)) as db:
-                await db.peek(partial(machines.report, machine=machine))
+            with suppress(ServiceUnavailable):
+                await report(directory, trends)
         except Exception as error:  # Whatever went wrong, the next report must be tried.
             log.warning("Cannot report this machine's certificates and disks: %s", error)
         await asyncio.sleep(_EVERY)
+
+
+async def report(directory: Directory, trends: dict[str, FreeTrend]) -> None:
+    plan = await asyncio.to_thread(Plan.load, directory)
+    machine = await asyncio.to_thread(_measure, plan, directory, trends)
+    with closing(Database(plan.database_url(directory), "vitals", size=1)) as db:
+        await db.run(lambda tx: machines.report(tx, machine, Roster.load(directory).common_release()))
 
 
 def _measure(plan: Plan, directory: Directory, trends: dict[str, FreeTrend]) -> Machine:

@@ -1,0 +1,1 @@
+ALTER TABLE machines ADD release text, ADD release_at timestamptz;
