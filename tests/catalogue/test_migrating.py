@@ -15,7 +15,6 @@ from kestrel.catalogue.queues import workers
 from kestrel.launcher.restoring.backup import back_up
 from tests.support.cluster import wait_until
 from tests.support.released import RELEASES, released_source
-from tests.support.rig import eventually
 
 APPLIED = "SELECT FROM migrations WHERE name = '9000_later'"
 BACKENDS = "SELECT FROM pg_stat_activity WHERE datname = current_database() AND wait_event = ANY(%s)"
@@ -149,26 +148,39 @@ def test_once_a_release_can_work_beside_the_next_every_migration_lets_it(tmp_pat
     assert re.fullmatch("((expand)*(final)+)?" if (package / "launcher/upgrade.py").exists() else r"\?*", kinds)
 
 
-async def test_a_start_migrates_only_once_no_older_process_beats(database_url, monkeypatch, tmp_path, caplog):
+@pytest.mark.parametrize("end", ["orderly stop", "command", "crash before the start"])
+async def test_a_start_takes_no_lull_for_the_end_of_older_processes(database_url, monkeypatch, tmp_path, caplog, end):
+    monkeypatch.setattr(releases, "LOOK_EVERY", 0.05)
     await migrate.migrate(database_url)
     with closing(Database(database_url)) as db:
         await db.refresh_grid()
+        looks, commits = asyncio.Queue(), releases._commits
 
         async def beat():
-            while True:
-                await db.peek(lambda tx: workers.beat(tx, 1, "api", "old-host", 1, {}, own=False))
-                await asyncio.sleep(0.05)
+            await db.peek(lambda tx: workers.beat(tx, 1, "api", "old-host", 1, {}, own=False))
+
+        async def looked(url):
+            await (beat() if beating else asyncio.sleep(0))
+            looks.put_nowait(None)
+            return await commits(url)
+
+        async def still_waits():
+            for _ in range(3 + looks.qsize()):
+                await asyncio.wait_for(looks.get(), 30)
+            return await migrate.needed(database_url) == ["9990_more.expand"]
 
         for name in (later := ["9990_more.expand.sql", "9991_less.final.sql"]):
             (tmp_path / name).write_text("SELECT")
-        beating = asyncio.create_task(beat())
-        await eventually(lambda: db.peek(lambda tx: tx.value("SELECT count(*) FROM workers")))
+        await beat()
+        beating = end != "crash before the start"
+        monkeypatch.setattr(releases, "_commits", looked)
         monkeypatch.setattr(migrate, "MIGRATIONS", [*migrate.MIGRATIONS, *(tmp_path / name for name in later)])
         starting = asyncio.create_task(releases.migrate_unless_in_use(database_url))
-        while "old-host" not in caplog.text:
-            assert not starting.done()
-            await asyncio.sleep(0.05)
-        assert await migrate.needed(database_url) == ["9990_more.expand"]
-        beating.cancel()  # Its row stays, as after a power cut.
+        assert await still_waits() and "old-host" in caplog.text
+        beating = False
+        monkeypatch.setattr(releases, "LONG_SILENCE", 0)
+        if end != "crash before the start":
+            assert await still_waits()
+            await (migrate.migrate(database_url) if end == "command" else db.peek(lambda tx: workers.leave(tx, 1)))
         await starting
     assert await migrate.needed(database_url) == await migrate.migrate(database_url) == []

@@ -14,6 +14,7 @@ import psutil
 import pytest
 
 import kestrel
+from kestrel.launcher.processes import renewal
 from kestrel.launcher.processes.roster import Roster
 from tests.launcher.test_callers import callers
 from tests.support.cluster import Cluster
@@ -58,8 +59,9 @@ def copy_a_file(cluster, folder, name):
 
 
 @pytest.mark.parametrize("shape", [{"cells": 2}, {"ha": True}], ids=["two cells", "three nodes"])
-def test_a_running_cluster_of_the_last_release_is_upgraded(tmp_path, shape):
-    with ReleasedCluster(tmp_path / "cluster", {}, grid=GRID, commit=RELEASE_0_5, **shape) as cluster:
+def test_a_running_cluster_of_0_5_is_upgraded(tmp_path, shape):
+    sizes = {"machine.cores": 8} if "cells" in shape else {}  # With which 0.5 has more API processes.
+    with ReleasedCluster(tmp_path / "cluster", sizes, grid=GRID, commit=RELEASE_0_5, **shape) as cluster:
         (path := tmp_path / "before").write_text("before")
         cluster.cli("upload", path, "--to", "A", "--dataset", "demo:old")
         cluster.use_today()
@@ -73,12 +75,23 @@ def test_a_running_cluster_of_the_last_release_is_upgraded(tmp_path, shape):
         done = upgrading.result()
         assert done["finalised"] and done["applied"]
         assert not old & processes(cluster, *ours) and releases(cluster) == {kestrel.__version__}
+        assert all(entry.find() for entry in Roster.load(cluster.directory).entries.values())
         assert "ha" in shape or pids(cluster, "catalogue") == servers
         cluster.cli("rule", "add", "demo:old", "one copy at B", "--wait")
         cluster.kill(name := "catalogue" if "cells" in shape else cluster.primary())  # It is supervised again.
         cluster.wait_until(lambda: (rows := cluster.processes(name)) and rows[0]["pid"] not in servers)
         copy_a_file(cluster, tmp_path, "after")
         cluster.check()
+
+
+def test_upgrades_that_are_given_at_once_take_turns(tmp_path):
+    with Cluster(tmp_path / "cluster", STEADY_ROLES, grid=GRID) as cluster, ThreadPoolExecutor(2) as threads:
+        before = Roster.load(cluster.directory)
+        first = threads.submit(cluster.json, "upgrade", timeout=400)
+        cluster.wait_until(lambda: first.done() or not Roster.load(cluster.directory).ready, every=0.002)
+        before.find_supervisor().send_signal(renewal.SIGNAL)  # While it loads its code.
+        assert cluster.json("upgrade", timeout=400)["finalised"] and first.result()["finalised"]
+        assert Roster.load(cluster.directory).find_supervisor().pid == before.supervisor.pid
 
 
 def make_next_release(folder):

@@ -69,6 +69,7 @@ def two_cells(settings=None, **changes):
 
 
 WRONG = [
+    ("upgrade_unfinished", {"grid": Grid(grid().stores.values(), mixed=True)}),
     ("certificate_ending", {"machines": [Machine("db1", NOW + timedelta(days=59))]}),
     ("catalogue_disk_filling", {"machines": [Machine("db1", NOW + timedelta(days=61), [Disk("catalogue", 9, 10)])]}),
     (

@@ -2,14 +2,15 @@
 
 import asyncio
 from collections.abc import Callable
-from contextlib import AsyncExitStack
+from contextlib import AsyncExitStack, suppress
 
 from msgspec import Struct
 
+import kestrel
 from kestrel.catalogue.db import migrate, releases
+from kestrel.catalogue.db.connections import CONNECTION_ERRORS
 from kestrel.catalogue.db.database import side_by_side
 from kestrel.launcher.across_cells import vouching
-from kestrel.launcher.database import founding
 from kestrel.launcher.database.catalogues import Replicated
 from kestrel.launcher.deadlines import waiting_for
 from kestrel.launcher.directory import Directory
@@ -43,7 +44,7 @@ async def upgrade(directory: Directory, report: Callable[[str], None], *, finali
         stops, before = renewal.needs_stop(directory), Roster.load(directory)
         url = plan.groups(directory)[0].url if plan.catalogue else None
         async with AsyncExitStack() as until_renewed:
-            needed = await _needed(plan, directory) if url else set()
+            needed = await _needed(plan, directory, report) if url else set()
             if (pauses := not all(map(migrate.expands, needed))) or stops:
                 await until_renewed.enter_async_context(relief.ready_for_migration(directory))
             if url and needed:
@@ -59,7 +60,7 @@ async def upgrade(directory: Directory, report: Callable[[str], None], *, finali
                 else "Renewing the supervisor ..."
             )
             await renewal.renew(directory, lock)
-        old = [entry for entry in await restarts.choose(directory, ()) if _still_runs(entry, before)]
+        old = [entry for entry in await restarts.choose(directory, ()) if _is_due(entry, before)]
         await _roll_daemons(plan, directory, [entry for entry in old if entry.role in _DAEMONS], report)
         rest = [entry for entry in old if entry.role not in _DAEMONS]
         await restarts.roll(directory, rest, lambda name: report(f"Restarting {name} ..."))
@@ -97,11 +98,13 @@ async def _roll_daemons(plan: Plan, directory: Directory, left: list[Entry], rep
         left = [entry for entry in left if entry not in wave]
 
 
-async def _needed(plan: Plan, directory: Directory) -> set[str]:
+async def _needed(plan: Plan, directory: Directory, report: Callable[[str], None]) -> set[str]:
     groups = plan.groups(directory)
-    async with waiting_for("the catalogue"):  # An earlier try may just have restarted it.
-        await founding.wait_until_founded(url := groups[0].url)
-    needed = set[str]().union(*await side_by_side(map(migrate.needed, await releases.cell_urls(url))))
+    url = groups[0].url
+    async with waiting_for("every cell to answer"):
+        while (needed := await _lacking(url)) is None:  # An earlier try may just have restarted one.
+            report("Waiting for every cell to answer ...")
+            await asyncio.sleep(5)
     own = [group.admin_url for group in groups if group.nodes and group.admin_url]
     if needed and any(await asyncio.gather(*map(holes.may_have_one, own))):
         raise LaunchError(_COMPARE_FIRST)
@@ -111,6 +114,14 @@ async def _needed(plan: Plan, directory: Directory) -> set[str]:
     return needed
 
 
-def _still_runs(entry: Entry, before: Roster) -> bool:
+async def _lacking(url: str) -> set[str] | None:
+    with suppress(*CONNECTION_ERRORS):
+        return set[str]().union(*await side_by_side(map(migrate.needed, await releases.cell_urls(url))))
+    return None
+
+
+def _is_due(entry: Entry, before: Roster) -> bool:
+    """A repeat goes on where the last try ended. On a machine that was done, all restart, as for a new password."""
     earlier = before.entries.get(entry.name)
-    return entry.role not in KEEP_RUNNING and bool(earlier and earlier.find())
+    done = entry.release == kestrel.__version__ != before.common_release()
+    return entry.role not in KEEP_RUNNING and bool(earlier and earlier.find()) and not done

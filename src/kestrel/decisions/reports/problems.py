@@ -251,6 +251,12 @@ def catalogue_disk_filling(now: Measures) -> Iterator[Case]:
                 yield Case(f"{disk.node} on {machine.host}", f"{format_size(disk.free)} is free{lost}.")
 
 
+@_kind("warning", "An upgrade is not finalised", "kestrel upgrade", "an-upgrade-is-not-finalised")
+def upgrade_unfinished(now: Measures) -> Iterator[Case]:
+    if now.grid.mixed:
+        yield Case("the catalogue", "Until it is, nothing is stored that the release before cannot read.")
+
+
 @_kind("warning", "A certificate ends soon on {n} machine{s}", "kestrel status", "a-certificate-ends-soon")
 def certificate_ending(now: Measures) -> Iterator[Case]:
     for machine in now.machines:

@@ -111,7 +111,7 @@ class Roster(msgspec.Struct):
 
     def common_release(self) -> str | None:
         """Of the supervisor and of all that an upgrade restarts. None if they differ."""
-        own = (entry.release for entry in self.entries.values() if entry.role not in KEEP_RUNNING and entry.find())
+        own = (entry.release for entry in self.entries.values() if entry.role not in KEEP_RUNNING and entry.running)
         return self.release if self.release and {*own} <= {self.release} else None
 
 
