@@ -117,7 +117,7 @@ def test_a_deployment_is_upgraded_machine_by_machine(tmp_path, commit):
         old = [one.find() for roster in rosters for one in roster.entries.values() if one.role != "store"]
         install(tmp_path, Path(kestrel.__file__).parent)
         no_stop = commit == RELEASE_0_6
-        url = stack.enter_context(proxy_before(home.directory, [home.url])) if no_stop else None
+        url = stack.enter_context(proxy_before(api.directory, [home.url])) if no_stop else None
         with callers(home, url, api) if no_stop else nullcontext():
             steps = list(STEPS)
             kill_at_each_step(api, steps)
