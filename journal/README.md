@@ -35,6 +35,7 @@ with its present status. The rest is as of its time, and [docs/](../docs/archite
 - [Finders: who reads the cells for a look-up](finders.md)
 - [Waits across cells](waits-across-cells.md)
 - [Receipts: time in which an undo could commit](receipts.md)
+- [An upgrade acts on recorded facts](upgrade-on-facts.md)
 - [Several orders on one DID](several-orders.md)
 - [Who pays for the copies that a waiting rule keeps](paying-for-waits.md)
 - [The software that experiments already run](the-fields-software.md)

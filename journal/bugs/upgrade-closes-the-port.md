@@ -10,4 +10,4 @@
 
 **Cost.** While a migration waits for its locks, some new connections wait too, although the old API could still have served them. A connection that the closing process has yet to greet is still cut off.
 
-**Test.** `test_a_running_cluster_of_the_last_release_is_upgraded` connects every 50 ms. It was seen to fail without the fix.
+**Test.** `test_a_running_cluster_of_0_5_is_upgraded` connects every 50 ms. It was seen to fail without the fix.

@@ -131,5 +131,5 @@ def test_a_deployment_is_upgraded_machine_by_machine(tmp_path, commit):
         assert [len(own) for own in starts] == [1 if no_stop else 2] * len(machines)
         home.cli("rule", "add", "demo:old", "one copy at B", "--wait")
         copy_a_file(home, tmp_path, "after")
-        api.check()
+        home.check()
         home.client.close()
