@@ -40,6 +40,11 @@ class View:
         return self.values.get("initialize", b"").decode()
 
     @property
+    def paused(self) -> bool:
+        """By `patronictl pause`. Patroni then promotes no server, and starts none."""
+        return bool(msgspec.json.decode(self.values.get("config", b"{}")).get("pause"))
+
+    @property
     def about_to_be_cloned(self) -> list[str]:
         return [key.removeprefix(_CLONING) for key, value in self.values.items() if key.startswith(_CLONING) and value]
 

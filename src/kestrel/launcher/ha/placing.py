@@ -97,9 +97,8 @@ class Placing:
     def _goal(self, view: View) -> Roles | None:
         """Only for a primary that has something to change. An operator stops it by `patronictl pause`."""
         words = {each.name: word for each in self._node.group if (word := view.values.get(f"places/{each.name}"))}
-        paused = msgspec.json.decode(view.values.get("config", b"{}")).get("pause")
         leads = view.leader == view.last_primary == self._node.name
-        if not leads or not view.synchronous or len(words) < len(self._node.group) or paused:
+        if not leads or not view.synchronous or len(words) < len(self._node.group) or view.paused:
             return None
         now = Roles(self._node.name, view.synchronous)
         goal = roles.best({name: msgspec.json.decode(word, type=Place) for name, word in words.items()}, now)

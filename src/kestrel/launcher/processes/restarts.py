@@ -1,6 +1,7 @@
 """Stopping, starting and restarting single programs of a running machine."""
 
 import asyncio
+import logging
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 from pathlib import Path
@@ -21,6 +22,8 @@ from kestrel.launcher.processes.readiness import wait_until_serving
 from kestrel.launcher.processes.relief import relieved
 from kestrel.launcher.processes.roster import Entry, Roster, find_postmaster
 from kestrel.model.spelling import suggestion
+
+log = logging.getLogger(__name__)
 
 
 async def choose(directory: Directory, words: Sequence[str]) -> list[Entry]:
@@ -91,9 +94,13 @@ async def _hand_over(plan: Plan, directory: Directory, entry: Entry) -> None:
     for group in plan.groups(directory):
         for node in group.nodes.values():
             its_patroni = entry.name == group.directory.program(node.name, "patroni") and eras.is_whole(node)
-            if its_patroni and await group.catalogue.primary(group.directory) == node.name:
-                with suppress(LaunchError):  # The restart then causes a failover.
+            while its_patroni and await group.catalogue.primary(group.directory) == node.name:
+                try:
                     await switch_over.ask(node)
+                except switch_over.Paused:
+                    raise
+                except LaunchError as error:
+                    log.warning("%s It is tried again.", error)
                 await wait_until_redundant(node, NODE_NAMES)
 
 
