@@ -7,7 +7,7 @@ A model's test of 0.6 found nine bugs in the upgrade. Our own tests had one mach
 | No heartbeat for 2 s, so the older release has gone | Its rows are gone, or their processes on this host are. Otherwise a command, or three minutes of silence that began before the start |
 | No older worker, so every machine is done | Each machine's row names its release. The roster names the release under which each process was started, so a repeat goes on where the last try ended |
 | The other cells will migrate too | The schema's lock is held in all, and their running transactions have ended |
-| The supervisor can take a signal | The roster says that it is ready, and no other command has the machine's lock |
+| The supervisor can take a signal | The kernel says that it has a handler, and no other command has the machine's lock |
 
 These options were reasoned through, and not built:
 

@@ -6,7 +6,7 @@
 
 **Cause.** The second signal came while the new supervisor loaded its code, and had no handler.
 
-**Fix.** Commands take turns by a lock on the machine's folder, and signal only a ready supervisor. That also ignores the signal until it has its handler.
+**Fix.** Commands take turns by a lock on the machine's folder, and signal only a supervisor that has its handler. From 0.7 on, one ignores the signal until then.
 
 **Cost.** None.
 

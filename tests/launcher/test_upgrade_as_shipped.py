@@ -21,7 +21,10 @@ from tests.support.cluster import Cluster, wait_until
 from tests.support.proxy import proxy_before
 from tests.support.released import RELEASE_0_5, RELEASE_0_6, released_source
 
-pytestmark = pytest.mark.slow
+pytestmark = [
+    pytest.mark.slow,
+    pytest.mark.skipif("KESTREL_AS_SHIPPED" not in os.environ, reason="takes minutes, and is run before a release"),
+]
 API, *NODES = HOSTS = "127.0.0.21", "127.0.0.11", "127.0.0.12", "127.0.0.13"
 CLUSTER = f"""grid = "grid.toml"
 cells = 2

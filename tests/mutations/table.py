@@ -266,6 +266,18 @@ MUTATIONS = {
         "step",
         "catalogue/test_windows.py::test_unwatched_time_does_not_count_for_a_file_that_was_released_late",
     ),
+    "upgrade-begins-beside-a-backup": Mutation(
+        "catalogue/db/releases.py",
+        "await migrate.reserve(connections)",
+        "pass",
+        "cells/test_expanding.py::test_no_cell_is_migrated_while_one_cannot_be",
+    ),
+    "start-migrates-in-a-lull": Mutation(
+        "catalogue/db/releases.py",
+        'silent_since = float("inf")',
+        "pass",
+        "catalogue/test_migrating.py::test_a_start_takes_no_lull_for_the_end_of_older_processes",
+    ),
     "receipt-without-room": Mutation(
         "catalogue/grid/receipts.py",
         "bool(await tx.value(SQL.spill))",

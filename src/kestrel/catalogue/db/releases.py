@@ -69,7 +69,7 @@ async def _older_processes(url: str, migration: str) -> Beats:
 
 def _may_run(pid: int) -> bool:
     try:
-        return bool(Path(f"/proc/{pid}/cmdline").read_bytes())  # A zombie's is empty.
+        return b"kestrel\0run\0" in Path(f"/proc/{pid}/cmdline").read_bytes()  # Ids are given out again.
     except OSError as error:
         return isinstance(error, PermissionError)
 

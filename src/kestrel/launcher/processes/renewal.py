@@ -107,9 +107,10 @@ def needs_stop(directory: Directory) -> bool:
 async def renew(directory: Directory, lock: int) -> None:
     """Returns once the new supervisor is ready."""
     if Roster.load(directory).release:
-        before = await _ready(directory, -1)  # One that is still starting may not have its handler yet.
+        async with waiting_for("the supervisor to have loaded its code"):
+            while not _has_handler(supervisor := _supervisor(directory, before := Roster.load(directory))):
+                await asyncio.sleep(0.05)
         write_private(directory.renewal, msgspec.json.encode(_Installation.own()), durable=False)
-        supervisor = _supervisor(directory, before)
         with suppress(PermissionError):  # It may be another user's, and we root.
             os.chown(directory.renewal, supervisor.uids().real, supervisor.gids().real)
         supervisor.send_signal(SIGNAL)
@@ -128,12 +129,18 @@ async def renew(directory: Directory, lock: int) -> None:
     await _ready(directory, -1)
 
 
-async def _ready(directory: Directory, renewals: int) -> Roster:
+def _has_handler(supervisor: psutil.Process) -> bool:
+    with suppress(OSError):
+        caught = Path(f"/proc/{supervisor.pid}/status").read_text().partition("SigCgt:")[2].split()[0]
+        return bool(int(caught, 16) >> (SIGNAL - 1) & 1)
+    return False
+
+
+async def _ready(directory: Directory, renewals: int) -> None:
     """After more than so many renewals."""
     async with waiting_for("the supervisor to be ready"):
         while _supervisor(directory, now := Roster.load(directory)) and not (now.ready and now.renewals > renewals):
             await asyncio.sleep(0.05)
-    return now
 
 
 def _supervisor(directory: Directory, running: Roster) -> psutil.Process:
@@ -148,14 +155,15 @@ def _replace(directory: Directory) -> bool:
     words = [part for word in old.cmdline() for part in word.split("=", 1)]
     owner = words[words.index(_OWNER) + 1] if _OWNER in words else None
     environment, user, group = environment_of(old), old.uids().real, old.gids().real
-    detached, parent = "--detach" in words, old.parent()
+    detached, parent, argv = "--detach" in words, old.parent(), old.cmdline()
     by_systemd = not detached and "INVOCATION_ID" in environment and bool(parent and parent.name() == "systemd")
+    others = _children_like(parent, argv)
     old.kill() if detached else roster.ask_to_stop(old)
     roster.wait_until_gone([old])
-    if by_systemd:
+    if by_systemd or (
+        not detached and (_is_replaced(directory, _RESTARTED_WITHIN) or _children_like(parent, argv) - others)
+    ):
         return _is_replaced(directory, deadlines.PATIENCE / 2)
-    if not detached and _is_replaced(directory, _RESTARTED_WITHIN):
-        return True
     new = subprocess.Popen(
         _Installation.own().command(directory, owner, adopt=detached),
         env=environment,
@@ -168,6 +176,15 @@ def _replace(directory: Directory) -> bool:
         if _is_replaced(directory, 0.1):
             return True
     return _is_replaced(directory, _RESTARTED_WITHIN)  # A manager's was slow, and came first.
+
+
+def _children_like(parent: psutil.Process | None, argv: list[str]) -> set[psutil.Process]:
+    found = set()
+    with suppress(psutil.Error):
+        for child in parent.children() if parent else ():
+            with suppress(psutil.Error):
+                found |= {child} if child.cmdline() == argv else set()
+    return found
 
 
 def _is_replaced(directory: Directory, patience: float) -> bool:
