@@ -58,9 +58,9 @@ def copy_a_file(cluster, folder, name):
     cluster.client.wait(cluster.client.add_rule(f"demo:of-{name}", where="B").id, timeout=120)
 
 
-@pytest.mark.parametrize("shape", [{"cells": 2}, {"ha": True}], ids=["two cells", "three nodes"])
+@pytest.mark.parametrize("shape", [{"cells": 2}, {"ha": True}, {}], ids=["two cells", "three nodes", "eight cores"])
 def test_a_running_cluster_of_0_5_is_upgraded(tmp_path, shape):
-    sizes = {"machine.cores": 8} if "cells" in shape else {}  # With which 0.5 has more API processes.
+    sizes = {} if shape else {"machine.cores": 8}  # With which 0.5 has more API processes.
     with ReleasedCluster(tmp_path / "cluster", sizes, grid=GRID, commit=RELEASE_0_5, **shape) as cluster:
         (path := tmp_path / "before").write_text("before")
         cluster.cli("upload", path, "--to", "A", "--dataset", "demo:old")
@@ -78,7 +78,7 @@ def test_a_running_cluster_of_0_5_is_upgraded(tmp_path, shape):
         assert all(entry.find() for entry in Roster.load(cluster.directory).entries.values())
         assert "ha" in shape or pids(cluster, "catalogue") == servers
         cluster.cli("rule", "add", "demo:old", "one copy at B", "--wait")
-        cluster.kill(name := "catalogue" if "cells" in shape else cluster.primary())  # It is supervised again.
+        cluster.kill(name := cluster.primary() if "ha" in shape else "catalogue")  # It is supervised again.
         cluster.wait_until(lambda: (rows := cluster.processes(name)) and rows[0]["pid"] not in servers)
         copy_a_file(cluster, tmp_path, "after")
         cluster.check()
