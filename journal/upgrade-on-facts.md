@@ -19,4 +19,6 @@ These options were reasoned through, and not built:
 | Migrate only once every API machine stands by | Running the command on one machine after another would wait for ever |
 | Stewards vouch for the directory | They lack the supervisor's check that cell 0 still lists every cell. Only a supervisor of 0.5 does not vouch, so the command does while any may be left |
 
+With default sizes and several cells, 0.7 wants up to 13 more connections than 0.6, for which a new supervisor restarted each server. It now lets a quarter of the spare ones go.
+
 A supervisor of 0.5 is replaced by a process of its own, which inherits the lock. So a command that is killed between the stop and the start leaves no machine down.

@@ -20,7 +20,7 @@ from tests.launcher.test_callers import callers
 from tests.support.cluster import Cluster
 from tests.support.nodes import STEADY_ROLES
 from tests.support.proxy import proxy_before
-from tests.support.released import RELEASE_0_5, ReleasedCluster
+from tests.support.released import RELEASE_0_5, RELEASE_0_6, ReleasedCluster
 
 pytestmark = pytest.mark.slow
 GRID = '[stores.A]\n[stores.B]\n[accounts.root]\nscopes = ["demo"]\nquotas = { "*" = "1TB" }'
@@ -82,6 +82,14 @@ def test_a_running_cluster_of_0_5_is_upgraded(tmp_path, shape):
         cluster.wait_until(lambda: (rows := cluster.processes(name)) and rows[0]["pid"] not in servers)
         copy_a_file(cluster, tmp_path, "after")
         cluster.check()
+
+
+def test_no_server_is_restarted_for_the_few_more_connections_that_0_6_lacks(tmp_path):
+    with ReleasedCluster(tmp_path / "cluster", {"machine.cores": 8}, grid=GRID, commit=RELEASE_0_6, cells=2) as cluster:
+        servers = pids(cluster, "catalogue")
+        cluster.use_today()
+        assert cluster.json("upgrade", timeout=400)["finalised"] and pids(cluster, "catalogue") == servers
+        copy_a_file(cluster, tmp_path, "after")
 
 
 def test_upgrades_that_are_given_at_once_take_turns(tmp_path):

@@ -28,8 +28,9 @@ class _Server(NamedTuple):
     cramped: bool
 
 
-async def enlarge(group: Group, supervisor: Supervisor) -> None:
-    if not group.admin_url or not (await _look(group.admin_url, group.sizing, "primary")).cramped:
+async def enlarge(group: Group, supervisor: Supervisor, slack: int = 0) -> None:
+    """Limits that are too low by no more than `slack` wait for the next start."""
+    if not group.admin_url or not (await _look(group.admin_url, group.sizing, "primary", slack)).cramped:
         return
     if node := next(iter(group.nodes.values()), None):
         await _roll(group, node, supervisor)
@@ -57,12 +58,13 @@ async def _restart(supervisor: Supervisor, name: str) -> None:
     await supervisor.restart(name)
 
 
-async def _look(url: str, sizing: Sizing, which: str) -> _Server:
+async def _look(url: str, sizing: Sizing, which: str, slack: int = 0) -> _Server:
+    least = [limit - slack for limit in sizing.limits.values()]
     while True:
         with suppress(asyncpg.InterfaceError, asyncpg.InternalClientError, *CONNECTION_ERRORS):
             connection = await asyncpg.connect(f"{url}&target_session_attrs={which}", timeout=5)
             try:
-                [row] = await connection.fetch(_LOOK, list(sizing.limits), list(sizing.limits.values()), timeout=5)
+                [row] = await connection.fetch(_LOOK, list(sizing.limits), least, timeout=5)
                 return _Server(*row)
             finally:
                 connection.terminate()

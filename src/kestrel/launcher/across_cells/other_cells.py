@@ -88,7 +88,9 @@ class OtherCells:
             return
         if self._groups[0].admin_url:
             self._listed = await cells.listed_by(self._groups[0], self._groups)
-        self._spawn(0, self._make_room)
+        # A new release may want a few more connections, and an upgrade must stop no server for them.
+        slack = self._plan.options["catalogue.spare_connections"] // 4 if self._supervisor.is_successor else 0
+        self._spawn(0, partial(self._make_room, slack=slack))
         if not self._plan.deployed:
             sound = [group for group in self._needed if not await cells.awaits_restore(self._groups[0], group)]
             for group in sound:
@@ -145,13 +147,13 @@ class OtherCells:
 
         self._tasks[cell] = asyncio.create_task(persist())
 
-    async def _make_room(self, after: asyncio.Task[None] | None = None) -> None:
+    async def _make_room(self, after: asyncio.Task[None] | None = None, slack: int = 0) -> None:
         if after:
             await after
         for group in self._groups:
             if group.cell in self._started:
                 group.start(self._supervisor)
-                await enlarge(group, self._supervisor)
+                await enlarge(group, self._supervisor, slack)
 
     async def _attend(self, group: Group) -> None:
         plan, awaiting = self._plan, partial(self._supervisor.note_cell, group.cell)

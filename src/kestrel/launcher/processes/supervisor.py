@@ -85,6 +85,7 @@ class Supervisor:
         self._roster = Roster(Running.of(os.getpid()), release=kestrel.__version__)
         if predecessor:
             self._roster.entries, self._roster.renewals = predecessor.entries, predecessor.renewals + 1
+        self.is_successor = predecessor is not None
         self._spawning = 0
         self._changed = asyncio.Event()
         self._programs: dict[str, Program] = {}
