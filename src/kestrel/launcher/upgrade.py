@@ -122,6 +122,6 @@ async def _lacking(url: str) -> set[str] | None:
 
 def _is_due(entry: Entry, before: Roster) -> bool:
     """A repeat goes on where the last try ended. On a machine that was done, all restart, as for a new password."""
-    earlier = before.entries.get(entry.name)
-    done = entry.release == kestrel.__version__ != before.common_release()
-    return entry.role not in KEEP_RUNNING and bool(earlier and earlier.find()) and not done
+    earlier = before.entries.get(entry.name) if before.common_release() == kestrel.__version__ else None
+    outdated = entry.release != kestrel.__version__ or bool(earlier and earlier.find())
+    return entry.role not in KEEP_RUNNING and bool(entry.find()) and outdated
