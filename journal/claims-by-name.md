@@ -25,5 +25,4 @@ That rests on three more changes.
 ## What it costs
 Each upload by Rucio's client passes through Kestrel once, and its claim is one more transaction. Kestrel's own client pays neither.
 
-## What is left
-A write that never arrives whole shows no MD5. If it was an edit, and its job still claims, without its cookie, while another job of that account has just written the original and not yet claimed, the first claim gets the success.
+A claim that shows no cookie is also refused while any path of its account is unread, since [that may have been an edit](bugs/unread-edit-passes-on-anothers-write.md).

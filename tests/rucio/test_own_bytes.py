@@ -98,6 +98,16 @@ def test_jobs_that_keep_their_cookies_are_each_answered_by_their_own_bytes(clust
             assert answer.ok == (data == ORIGINAL), answer.text
 
 
+def test_an_edit_that_never_arrived_does_not_pass_on_another_jobs_write(cluster, mei, new_file):
+    """Neither job has kept its cookies, so the first claim may be of either."""
+    begin(cluster, mei, path := new_file(), "rucio")
+    shared = path_to_write(mei, path)
+    _, original = [mei.get_signed_url(STORE, "kestrel", "write", shared) for _ in range(2)]
+    assert requests.put(original, ORIGINAL, verify=cluster.ca_file)
+    refused(mei, path)
+    assert replicas(mei, path)["states"][STORE] == "AVAILABLE"
+
+
 def test_a_dead_job_with_other_bytes_does_not_fail_a_sound_upload(cluster, mei, new_file, dataset):
     begin(cluster, mei, path := new_file(), "rucio")
     mei.get_signed_url(STORE, "kestrel", "write", path_to_write(mei, path))
@@ -110,12 +120,15 @@ def test_a_dead_job_with_other_bytes_does_not_fail_a_sound_upload(cluster, mei, 
 
 def test_two_jobs_with_the_same_bytes_get_a_path_each_and_both_succeed(cluster, mei, new_file):
     ticket = begin(cluster, mei, path := new_file(), "kestrel")
-    shared = path_to_write(mei, path)
-    urls = [mei.get_signed_url(STORE, "kestrel", "write", shared) for _ in range(2)]
-    assert len({url.partition("?")[0] for url in (ticket, *urls)}) == 3
-    for url in urls:
-        assert requests.put(url, ORIGINAL, verify=cluster.ca_file)
-        mei.update_replicas_states(STORE, claim(path))
+    signing = {"rse": STORE, "op": "write", "url": path_to_write(mei, path)}
+    with cluster.client_as("mei", "mei-secret") as ours, requests.Session() as one, requests.Session() as other:
+        options = {"headers": {"X-Rucio-Auth-Token": ours.token()}, "verify": str(cluster.ca_file)}
+        urls = [job.get(f"{cluster.url}/credentials/signurl", params=signing, **options).text for job in (one, other)]
+        assert len({url.partition("?")[0] for url in (ticket, *urls)}) == 3
+        for job, url in zip((one, other), urls, strict=True):
+            assert requests.put(url, ORIGINAL, verify=cluster.ca_file)
+            answer = job.put(f"{cluster.url}/replicas", json={"rse": STORE, "files": claim(path)}, **options)
+            assert answer.ok, answer.text
 
 
 def test_an_upload_that_registers_afterwards_is_made_to_claim_a_name_that_was_taken_meanwhile(cluster, mei, new_file):

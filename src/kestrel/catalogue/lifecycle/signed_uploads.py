@@ -87,7 +87,7 @@ async def reopen(tx: Tx, id_: int, store: int, incarnation: int) -> File | None:
 async def answer(tx: Tx, did: Did, store: int, account: int, marks: list[str], saved: int | None = None) -> bool:
     """Ends a claim by name, which has failed unless it found a file `saved`. Returns whether it succeeds."""
     paths = claiming.of_claimant(await at(tx, did, store, account), marks)
-    success = saved is not None and claiming.is_proven(paths, saved)
+    success = saved is not None and claiming.is_proven(paths, saved, marks)
     file = saved or next((entry.id for entry in (await dids.find_part(tx, [did])).values()), None)
     _note_answered(tx, claiming.answered_by(paths, file, success=success))
     return success

@@ -57,8 +57,14 @@ def may_be_of_other_bytes(paths: Sequence[Signed], file: int) -> bool:
     return any(_is_other(one, file) for one in claimants)
 
 
-def is_proven(paths: Sequence[Signed], file: int) -> bool:
-    """Whether the claimant wrote nothing, or wrote this file's bytes. Another upload's success proves neither."""
+def is_proven(paths: Sequence[Signed], file: int, marks: Collection[str]) -> bool:
+    """Whether the claimant wrote nothing, or wrote this file's bytes. Another upload's success proves neither.
+
+    One that shows no mark may be the writer of any path that has not passed, and that may have been an edit.
+    """
+    unread = any(one.live and not one.answered and one.outcome != Outcome.PASSED for one in paths)
+    if unread and not any(one.writer in marks for one in paths):
+        return False
     claimants = [*paths[-1:], *(one for one in paths if not one.answered)]
     return not paths or (bool(_passed(claimants, file)) and not may_be_of_other_bytes(paths, file))
 
