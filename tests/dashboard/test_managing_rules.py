@@ -71,6 +71,23 @@ def test_a_delete_after_is_shown_before_it_is_moved_and_can_be_taken_back(cluste
     assert cluster.client.rule(rule).expires_at is None and not cluster.client.get("/v1/erasures", did=did)
 
 
+def test_the_button_under_a_preview_that_is_out_of_date_changes_nothing(cluster, page, did):
+    rule = cluster.client.add_rule(did, where="B", lifetime="30d").id
+    offers = {
+        "Change its end": ("Preview the new end", "Ends in", "60d"),
+        "Move it": ("Preview the move", "Move to", "C"),
+        "Remove this rule": ("Preview its removal",),
+    }
+    for years, (button, steps) in enumerate(offers.items(), 2):
+        cluster.client.put(f"/v1/rules/{rule}", {"sentence": "one copy at B"})
+        expect((outcome := preview(page, rule, *steps)).get_by_role("button", name=button)).to_be_visible()
+        cluster.client.put(f"/v1/rules/{rule}", {"sentence": f"one copy at B, delete after {years} years"})
+        before = cluster.client.rule(rule)
+        press(page, button)
+        expect(outcome.locator(".bad")).to_contain_text("changed since the preview")
+        assert ((now := cluster.client.rule(rule)).where, now.expires_at) == (before.where, before.expires_at)
+
+
 def test_a_rule_is_paused_resumed_and_moved(cluster, page, did):
     rule = cluster.client.add_rule(did, where="B").id
     page.goto(f"/ui/#/rule?id={rule}")

@@ -2469,6 +2469,42 @@ MUTATIONS = {
         "",
         "drivers/test_ticks.py::test_a_head_is_recognised_only_with_the_true_length_of_its_body",
     ),
+    "repeat-with-an-answer-acts-again": Mutation(
+        "catalogue/db/tries.py",
+        "if done or (answer and this.whole):",
+        "if done:",
+        "api/test_repeated_calls.py::test_a_repeat_brings_back_nothing_of_an_operators_that_was_taken_back",
+    ),
+    "registering-again-saves-nothing": Mutation(
+        "catalogue/lifecycle/uploads.py",
+        "confirmed.append((upload, file.id))\n            elif",
+        "pass\n            elif",
+        "rucio/test_registering_alike.py::test_each_way_gives_the_keys_and_the_guid_and_calls_off_an_erasure",
+    ),
+    "registration-sets-removed-keys": Mutation(
+        "catalogue/names/descriptions.py",
+        "if (entry.id, key) not in removed",
+        "if True",
+        "rucio/test_registering_alike.py::test_a_registration_brings_back_no_key_that_was_removed",
+    ),
+    "outdated-preview-acts": Mutation(
+        "api/rules/previews.py",
+        "if seen not in (None, now):",
+        "if False:",
+        "cli/test_asking_first.py::test_a_removal_is_refused_once_it_would_let_an_erasure_go_on",
+    ),
+    "claim-passes-beside-an-unread-path": Mutation(
+        "decisions/uploads/claiming.py",
+        "if unread and not any(",
+        "if False and not any(",
+        "rucio/test_own_bytes.py::test_an_edit_that_never_arrived_does_not_pass_on_another_jobs_write",
+    ),
+    "repeat-draws-new-ids": Mutation(
+        "api/call.py",
+        "if this_try else draw_id()",
+        "if False else draw_id()",
+        "api/test_repeated_calls.py::test_a_repeat_brings_back_nothing_of_an_owners_that_was_taken_back",
+    ),
     "list-trusts-old-tokens": Mutation(
         "api/lists.py",
         "call.signed_in and authenticator.vouches_for(call.request, call.signed_in)",
