@@ -75,6 +75,7 @@ def test_a_cell_that_lacks_only_its_part_of_a_crossing_is_closed_until_it_is_res
     swap_disks(cluster, 1, other)
     cluster.start()
     assert [says(cluster, CLOSED, cell) for cell in range(3)] == [False, True, False]
+    assert "restore FOLDER --cell 1" in " ".join(cluster.cli("status").stdout.split())
     cluster.cli("backup", tmp_path / "backup")
     cluster.cli("restore", tmp_path / "backup", "--cell", 1, "--yes", timeout=280)
     cluster.check()

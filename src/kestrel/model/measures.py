@@ -272,6 +272,7 @@ class Measures:
     due_revision: int = 0  # Of the grid. Every cell has had ample time to follow it.
     # If these are the sums of several cells: each one's own. While any is None, since it is silent, they are no totals.
     cells: Mapping[int, "Measures | None"] = field(default_factory=dict)
+    closed: Sequence[int] = ()  # Cells that await a restore, or its end.
 
     @property
     def answering(self) -> dict[int, "Measures"]:

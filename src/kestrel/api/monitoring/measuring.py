@@ -3,6 +3,7 @@
 import asyncio
 import time
 from collections.abc import Awaitable, Callable
+from dataclasses import replace
 from functools import cache, partial
 from typing import TypeVar
 
@@ -39,7 +40,8 @@ class Measurer:
             )
         if all(others) and not joint:  # A cell was silent for a moment.
             joint = await self._survey_of_all.get()
-        return summing.measures(first, dict(zip(cells, others, strict=True)), joint or Survey())
+        summed = summing.measures(first, dict(zip(cells, others, strict=True)), joint or Survey())
+        return replace(summed, closed=[cell for cell in summed.silent if self._db.cell(cell).pool.awaits_restore])
 
     async def _take(self, cell: int) -> Measures:
         survey = await self._survey_of(cell).get()

@@ -122,7 +122,9 @@ def _share(used: int, limit: int) -> str:
 
 @_kind("urgent", "{n} silent cell{s}", "kestrel ps", "a-cell-is-away")
 def cell_silent(now: Measures) -> Iterator[Case]:
-    return (Case(f"Cell {cell}", "Calls that need it fail, and totals are unknown.") for cell in now.silent)
+    for cell in now.silent:
+        why = f" It has gone back or is empty, and is closed until this has ended: kestrel restore FOLDER --cell {cell}"
+        yield Case(f"Cell {cell}", "Calls that need it fail, and totals are unknown." + why * (cell in now.closed))
 
 
 @_kind("urgent", "The pause of deletion may not hold everywhere", "kestrel deletion status", "a-cell-is-away")
