@@ -35,6 +35,7 @@ None of these was built.
 
 - The record was to be named by the server's system identifier. A move by `pg_dump` changes that.
 - A restore's staged database is the same cell on another line, and would have made the live one seem behind. So the database's name is part of the record's.
+- A process found the catalogue behind, waited for a restore in place to commit, and then marked it behind again. It now looks once more under the lock.
 - A session that is only closed has the number 0, which is lower than any. It counts as forgotten.
 
 ## What it costs

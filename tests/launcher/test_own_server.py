@@ -1,5 +1,6 @@
 """A PostgreSQL of the site's own is restored, or loaded anew, behind Kestrel's back."""
 
+import asyncio
 import json
 import os
 import shutil
@@ -9,6 +10,7 @@ from contextlib import ExitStack, closing, suppress
 import psycopg
 import pytest
 
+from kestrel.catalogue.db import acknowledged
 from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.grid import settings
 from kestrel.launcher.database import founding, own_server
@@ -247,6 +249,22 @@ async def test_the_folder_knows_a_write_without_events_once_it_is_answered(site,
     site.serve("base" if loses else "first")
     with closing(Database(site.url)) as other:
         assert ((await reconnect(other, site))[0] == "behind") == loses
+
+
+async def test_a_process_that_waited_for_a_restore_in_place_does_not_doubt_it_again(site, monkeypatch):
+    monkeypatch.setattr("kestrel.catalogue.db.own_server._record", None)
+    await own_server.prepare(site.url)
+    with closing(Database(site.url)) as db, psycopg.connect(site.url) as restore:
+        restore.execute("INSERT INTO signing_keys VALUES ('key', 'pem', now()); COMMIT")
+        await save(db)
+        restore.execute("DELETE FROM last_commits; COMMIT")
+        restore.execute(f"BEGIN; DELETE FROM settings WHERE false; {acknowledged.BEGIN_LINE}")
+        entering = asyncio.create_task(reconnect(db, site))
+        while not (entering.done() or restore.execute("SELECT FROM pg_locks WHERE NOT granted").fetchall()):
+            await asyncio.sleep(0.01)
+        assert not entering.done()
+        restore.commit()
+        assert await entering == ("", False)
 
 
 @pytest.mark.parametrize("command", ["migrate", "restore --in-place"])

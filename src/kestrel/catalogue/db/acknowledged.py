@@ -11,6 +11,7 @@ import os
 import struct
 import zlib
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 from urllib.parse import quote
@@ -85,10 +86,13 @@ class Witness:
         start = self._start
         seen = [*self._seen.values(), *(_read(self._record) if self._record and start != self._compared_start else ())]
         columns = [(one.line, UUID(bytes=one.session), *one[2:]) for one in seen]
-        behind = bool(seen) and await connection.fetchval(_LACKS, *zip(*columns, strict=True))
-        if behind and not await connection.fetchval(_KNOWN):
-            log.error("The catalogue lacks commits that it had acknowledged, so it has gone back.")
-            await connection.execute(_BEHIND)
+        lacks = partial(connection.fetchval, _LACKS, *zip(*columns, strict=True))
+        if (behind := bool(seen) and await lacks()) and not await connection.fetchval(_KNOWN):
+            async with connection.transaction():
+                await connection.execute("SELECT FROM grid_version FOR UPDATE")  # A restore in place may be committing.
+                if behind := await lacks():
+                    log.error("The catalogue lacks commits that it had acknowledged, so it has gone back.")
+                    await connection.execute(_BEHIND)
         if not behind:
             self._compared_start = start
         return bool(behind)

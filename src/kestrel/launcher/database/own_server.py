@@ -45,7 +45,7 @@ async def compare(url: str) -> None:
 
 async def _watch(tx: Tx) -> None:
     """One that was not watched may be a backup from before that. Only a folder that never saw it watched says no."""
-    possible = own_server.recorded() or not own_server.has_folder()
+    possible = (own_server.recorded() or not own_server.has_folder()) and not tx.grid[DELETION_DOUBT]
     if await in_place.watch(tx) and possible and await tx.value(founding.FOUNDED):
         await settings.change(tx, {DELETION_DOUBT.key: Doubt.UNKNOWN})
 
