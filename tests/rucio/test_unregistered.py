@@ -7,6 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
 import pytest
+import requests
 
 from tests.rucio.test_daily_work import did, item, replicas, stored
 from tests.support.rucio import Rucio, RucioError
@@ -162,6 +163,18 @@ def test_thirteen_jobs_register_one_file_and_leave_one_copy(cluster, mei, new_fi
         late = one.returncode in (16, 79) and re.search("already (exists|registered)|is available", one.stderr)
         assert one.returncode == 0 or late, one.stderr
     cluster.wait_until(lambda: stored(cluster, "GENEVA_DISK", path) == [path.read_bytes()])
+
+
+@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="look-meets-anothers-write")
+def test_a_jobs_look_for_its_file_does_not_meet_another_jobs_write(cluster, mei, new_file):
+    data = (path := new_file()).read_bytes()
+    mei.add_replicas("GENEVA_DISK", [stated(path) | {"state": "C"}])
+    asked = [mei.lfns2pfns("GENEVA_DISK", [f"mei:{path.name}"], operation="write") for _ in range(2)]
+    first, second = (urls[f"mei:{path.name}"] for urls in asked)
+    look = mei.get_signed_url("GENEVA_DISK", "kestrel", "read", second)
+    assert requests.put(mei.get_signed_url("GENEVA_DISK", "kestrel", "write", first), data, verify=cluster.ca_file)
+    if (status := requests.get(look, verify=cluster.ca_file).status_code) != 404:
+        pytest.fail(f"The second job's look got {status}.")
 
 
 def test_it_can_be_registered_at_tape(cluster, mei, new_file):
