@@ -2354,9 +2354,19 @@ MUTATIONS = {
         "",
         "rucio/test_certificates.py::test_a_chain_that_does_not_hold_gets_no_connection",
     ),
+    "signing-policies-are-ignored": skipping(
+        "api/access/authorities.py",
+        "authority not in may and (may or authority in self._patterns)",
+        "unit/test_subjects.py::test_an_authority_vouches_only_for_what_the_policies_give_it",
+    ),
+    "second-authority-vouches-for-a-namesake": skipping(
+        "catalogue/people/certificates.py",
+        "(first := await tx.value(SQL.authority, identity)) != authority",
+        "rucio/test_certificates.py::test_a_second_authority_needs_a_signing_policy_for_a_known_subject",
+    ),
     "any-proxy-inherits": Mutation(
         "api/access/certificates.py",
-        "if not _INHERITING.fullmatch(proxy.public_bytes().hex()):",
+        "if not _INHERITING.fullmatch(proxy.hex()):",
         "if False:",
         "rucio/test_certificates.py::test_each_other_refusal_says_why",
     ),

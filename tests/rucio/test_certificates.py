@@ -15,8 +15,8 @@ from cryptography import x509
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 
-from kestrel.api.access.certificates import spellings
 from kestrel.launcher.processes.ports import free_ports
+from tests.support.api import Http
 from tests.support.rucio import Rucio
 
 CLUSTER = {"grid": "[stores.A]\n[accounts.mei]\n[accounts.raj]\n"}
@@ -70,7 +70,7 @@ def trust(folder, authority, *revoked, listed_for=24 * HOUR):
     subprocess.run(["openssl", "rehash", folder], check=True)
 
 
-GRID, UNLISTED, STALE, STRANGE = map(new_authority, ["Grid", "Unlisted", "Stale", "Strange"])
+GRID, SECOND, UNLISTED, STALE, STRANGE = map(new_authority, ["Grid", "Second", "Unlisted", "Stale", "Strange"])
 MEI_NAME = "CN=Mei Chen,OU=Users,DC=example,DC=org"
 MEI = GRID.signs(MEI_NAME)
 
@@ -78,6 +78,7 @@ MEI = GRID.signs(MEI_NAME)
 @pytest.fixture(scope="module")
 def authorities(tmp_path_factory):
     trust(folder := tmp_path_factory.mktemp("authorities"), GRID)
+    trust(folder, SECOND)
     trust(folder, UNLISTED, listed_for=None)
     trust(folder, STALE, listed_for=-HOUR)
     return folder
@@ -121,6 +122,11 @@ def test_the_stock_client_signs_in(cluster, door, tmp_path, way):
         assert [one["type"] for one in job.list_identities("mei") if "Chen" in one["identity"]] == ["X509"]
 
 
+def test_an_extension_that_only_openssl_takes_does_no_harm(sign_in):
+    spelt_out = x509.UnrecognizedExtension(x509.ObjectIdentifier("2.5.29.19"), bytes.fromhex("3003010100"))
+    assert sign_in(GRID.signs(MEI_NAME, (spelt_out, True))).ok
+
+
 def test_a_token_ends_with_its_proxy(sign_in):
     ends = parsedate_to_datetime(sign_in(MEI.proxy(lasts=HOUR)).headers["X-Rucio-Auth-Token-Expires"])
     assert 0.9 * HOUR < ends - datetime.now(UTC) <= HOUR
@@ -157,18 +163,28 @@ def test_each_other_refusal_says_why(cluster, sign_in):
         assert answer.status_code == 401 and words in answer.text
 
 
-def test_a_new_revocation_list_takes_effect_by_itself(cluster, authorities, sign_in):
+def signed_in(cluster, answer):
+    return Http(cluster.url, cluster.ca_file, answer.headers["X-Rucio-Auth-Token"])
+
+
+def test_a_new_revocation_list_takes_effect_by_itself_and_ends_its_tokens(cluster, authorities, sign_in):
     raj = GRID.signs("CN=Raj,DC=org")
     cluster.cli("account", "member", "raj", "CN=Raj,DC=org", "--x509")
-    assert sign_in(raj.proxy()).ok
+    his, hers = signed_in(cluster, sign_in(raj.proxy())), signed_in(cluster, sign_in(MEI.proxy()))
     trust(authorities, GRID, raj)
     cluster.wait_until(lambda: sign_in(raj.proxy()) is None and sign_in(MEI.proxy()), every=0.5)
+    cluster.wait_until(lambda: his("GET", "/accounts/whoami").status_code == 401)
+    assert hers("GET", "/accounts/whoami").ok
 
 
-def test_no_subject_can_be_spelt_as_another():
-    assert spellings(x509.Name.from_rfc4514_string("CN=host/a.org,DC=org"))[1] == "/DC=org/CN=host/a.org"
-    for subject in "OU=Users/CN=Mei,DC=org", "CN=Mei+OU=Users,DC=org":
-        assert [one for one in spellings(x509.Name.from_rfc4514_string(subject)) if one.startswith("/")] == []
+def test_a_second_authority_needs_a_signing_policy_for_a_known_subject(cluster, authorities, sign_in):
+    name, namesake = "CN=Omar,DC=net", SECOND.signs("CN=Omar,DC=net")
+    cluster.cli("account", "member", "raj", name, "--x509")
+    assert sign_in(GRID.signs(name)).ok
+    assert (answer := sign_in(namesake)).status_code == 401 and "known from /CN=Grid" in answer.text
+    policy = "access_id_CA X509 '/CN=Second'\ncond_subjects globus '\"/DC=net/*\"'\n"
+    (authorities / "second.signing_policy").write_text(policy)
+    cluster.wait_until(lambda: sign_in(namesake), every=0.5)
 
 
 @pytest.mark.parametrize("version", [ssl.TLSVersion.TLSv1_2, ssl.TLSVersion.TLSv1_3], ids=["1.2", "1.3"])

@@ -31,7 +31,8 @@ async def apply(tx: Tx, grid: GridFile, *, dry_run: bool = False) -> list[Differ
     index = await _apply_stores(tx, grid)
     async with access.keeping_an_administrator(tx):
         await accounts.save(tx, {name: entry.changes() for name, entry in grid.accounts.items()})
-        if retired := await handover.retired_among(tx, [*grid.accounts, *(one.identity for one in _memberships(grid))]):
+        people = await access.as_stored(tx, (one.identity for one in _memberships(grid)))
+        if retired := await handover.retired_among(tx, [*grid.accounts, *people.values()]):
             raise InvalidObject(
                 f"{retired[0]} has been retired, and this grid file would give back their rights. Take them out of it, "
                 "or make their account active first. Nothing was changed."
@@ -39,7 +40,7 @@ async def apply(tx: Tx, grid: GridFile, *, dry_run: bool = False) -> list[Differ
         await inheritances.check(tx, grid)
         await _refuse_chance_sharing(tx, grid)
         await access.add_members(tx, _memberships(grid), dry_run=dry_run)
-        await access.remove_members(tx, await _unlisted_members(tx, grid))
+        await access.remove_members(tx, await _unlisted_members(tx, grid, people))
         await scopes.assign(tx, dict.fromkeys(await _unlisted_scopes(tx, grid), ROOT) | _scope_owners(grid))
         await limits.set_limits(tx, _limits(grid), index)
         for name, expression in (unlisted := await _unlisted_limits(tx, grid)):
@@ -104,9 +105,10 @@ def _memberships(grid: GridFile) -> list[Membership]:
     return own + [Membership(member, name) for name, entry in grid.accounts.items() for member in entry.members or ()]
 
 
-async def _unlisted_members(tx: Tx, grid: GridFile) -> list[tuple[str, str]]:
+async def _unlisted_members(tx: Tx, grid: GridFile, stored: dict[str, str]) -> list[tuple[str, str]]:
     """The person who has the account's name need not be listed."""
-    listed = {name: {name, *entry.members} for name, entry in grid.accounts.items() if entry.members is not None}
+    stated = {name: entry.members for name, entry in grid.accounts.items() if entry.members is not None}
+    listed = {name: {name, *(stored[one] for one in members)} for name, members in stated.items()}
     present = await access.memberships_of(tx, list(listed))
     return [(one.identity, one.account) for one in present if one.identity not in listed[one.account]]
 

@@ -32,6 +32,8 @@ from kestrel.model.settings import (
     RESTORED_AT,
     RESUME_AFTER,
     SCRATCH,
+    X509_AUTHORITIES,
+    X509_PORT,
     Doubt,
     Setting,
     check_setting,
@@ -49,6 +51,7 @@ REVOKE_ON_THEIR_WORD = """
     DELETE FROM tokens WHERE identity = ANY(ARRAY(SELECT id FROM identities WHERE name LIKE 'SUB=%')) OR minter = ANY(
         ARRAY(SELECT id FROM identities WHERE name LIKE 'SUB=%' AND ($2 OR issuer_of(name) = ANY($1::text[]))))"""
 NOTE_WINDOW = "INSERT INTO former_windows SELECT $1 WHERE EXISTS (SELECT FROM erasures WHERE stage >= 'window')"
+REVOKE_CERTIFICATES = "SELECT revoke_people(ARRAY(SELECT id FROM identities WHERE is_certificate(name, password_hash)))"
 RESUME_WEBHOOKS = "UPDATE webhooks SET paused = false WHERE paused"
 FORMER_TOKEN_LIFE = "SELECT max(life) FROM former_token_lives WHERE until > catalogue_now()"
 
@@ -83,6 +86,9 @@ async def change(tx: Tx, values: Mapping[str, str], *, revoking: bool = True) ->
     await note_lowered(tx, values)
     if revoking:
         await _revoke_distrusted(tx, values)
+        if any(values.get(one.key, old := tx.grid.settings[one.key]) != old for one in (X509_PORT, X509_AUTHORITIES)):
+            await tx.execute("SELECT revoke_lapsed_tokens()")  # It waits for whoever is giving one out.
+            await tx.execute(REVOKE_CERTIFICATES)
     await tx.for_all(
         "INSERT INTO settings SELECT * FROM unnest($1::text[], $2::text[]) "
         "ON CONFLICT (key) DO UPDATE SET value = excluded.value",

@@ -4,8 +4,9 @@ import asyncio
 import hashlib
 import secrets
 from collections import defaultdict
-from collections.abc import AsyncIterator, Mapping, Sequence
+from collections.abc import AsyncIterator, Iterable, Mapping, Sequence
 from contextlib import asynccontextmanager
+from dataclasses import replace
 from datetime import datetime, timedelta
 from enum import IntEnum
 from typing import NamedTuple
@@ -14,10 +15,11 @@ from uuid import UUID
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.people import accounts, passwords
-from kestrel.model.accounts import ROOT, Caller, Membership, is_oidc
+from kestrel.model.accounts import ROOT, Caller, Membership, is_oidc, is_x509
 from kestrel.model.errors import CannotAuthenticate, InvalidObject, NotFound, UnsupportedOperation
 from kestrel.model.events import Event
 from kestrel.model.settings import DELETION_DOUBT, OIDC_AUDIENCE, OIDC_ISSUER, OIDC_SCOPE, Doubt
+from kestrel.model.subjects import respelt
 
 SQL = statements_beside(__file__)
 
@@ -194,6 +196,14 @@ async def roots_hash(tx: Tx) -> str | None:
     return found
 
 
+async def as_stored(tx: Tx, identities: Iterable[str]) -> dict[str, str]:
+    """The name under which each is known. A subject has one spelling, unless it is an old user name."""
+    names = {name: respelt(name) if is_x509(name) else name for name in identities}
+    if changed := [name for name, stored in names.items() if stored != name]:
+        names |= {name: name for name in await tx.column(SQL.with_password, changed)}
+    return names
+
+
 async def add_members(tx: Tx, wanted: Sequence[Membership], *, dry_run: bool = False) -> int:
     """Returns how many memberships are new. A password that exists is kept, so repeating this costs no hashing."""
     for member in wanted:
@@ -201,6 +211,8 @@ async def add_members(tx: Tx, wanted: Sequence[Membership], *, dry_run: bool = F
             raise InvalidObject(
                 f"{member.identity[:100]!r} cannot name an identity: use 1 to 500 printable characters."
             )
+    stored = await as_stored(tx, (member.identity for member in wanted))
+    wanted = [replace(member, identity=stored[member.identity]) for member in wanted]
     known = await accounts.require(tx, {member.account for member in wanted})
     await tx.execute(SQL.add_identities, sorted({member.identity for member in wanted}))
     rows = [(member.identity, known[member.account].id, member.preferred, member.by_group) for member in wanted]
@@ -275,6 +287,8 @@ async def remove_members(tx: Tx, leaving: Sequence[tuple[str, str]]) -> None:
     if not leaving:
         return
     await accounts.hold(tx)
+    stored = await as_stored(tx, (identity for identity, _ in leaving))
+    leaving = [(stored[identity], account) for identity, account in leaving]
     shut_out = await tx.column(SQL.shut_out, [identity for identity, _ in leaving])
     await _remove(tx, leaving)
     if back := await tx.row(SQL.with_a_way_in, shut_out):

@@ -115,14 +115,17 @@ WHERE a.name = ANY($1::text[]) AND (a.kind = 'user' OR NOT m.by_group) ORDER BY 
 INSERT INTO identities (name) SELECT unnest($1::text[]) ON CONFLICT DO NOTHING;
 
 -- name: without_password
-SELECT name FROM identities WHERE name = ANY($1::text[]) AND password_hash IS NULL;
+SELECT name FROM identities WHERE name = ANY($1::text[]) AND password_hash IS NULL AND NOT is_certificate(name, NULL);
+
+-- name: with_password
+SELECT name FROM identities WHERE name = ANY($1::text[]) AND password_hash IS NOT NULL;
 
 -- name: password_hash
 SELECT password_hash FROM identities WHERE name = $1;
 
 -- name: set_passwords
 UPDATE identities i SET password_hash = n.hash FROM unnest($1::text[], $2::text[]) n (name, hash)
-WHERE i.name = n.name RETURNING i.id;
+WHERE i.name = n.name AND NOT is_certificate(i.name, i.password_hash) RETURNING i.id;
 
 -- name: add_memberships
 WITH added AS (
@@ -140,7 +143,8 @@ SELECT i.name, a.name FROM added JOIN identities i ON i.id = added.identity JOIN
 UPDATE memberships m SET alone = true FROM unnest($1::text[], $2::int[]) n (name, account) JOIN identities i USING (name)
 WHERE (m.identity, m.account) = (i.id, n.account) AND NOT EXISTS (
     SELECT FROM memberships o WHERE o.account = m.account AND o.identity <> i.id
-        AND (SELECT issuer_of(name) FROM identities WHERE id = o.identity) = issuer_of(i.name) OFFSET 0);
+        AND (SELECT (issuer_of(name), is_certificate(name, password_hash)) = (issuer_of(i.name), is_certificate(i.name, i.password_hash))
+             FROM identities WHERE id = o.identity) OFFSET 0);
 
 -- name: remove_memberships
 DELETE FROM memberships m USING (

@@ -12,6 +12,7 @@ from kestrel.client.transport import route
 from kestrel.model.accounts import identity_type
 from kestrel.model.errors import AccountNotFound, UnsupportedOperation
 from kestrel.model.grid_file import Scalar, as_text
+from kestrel.model.subjects import respelt
 
 
 class AccountImport:
@@ -103,15 +104,18 @@ class AccountImport:
         path = route("accounts", name, "identities")
         ours = set() if new else {one["identity"] for one in self._kestrel.get(path)}
         for one in self._rucio.values(path):
+            is_subject = one["type"] == identity_type(one["identity"]) == "X509"
+            stored = respelt(one["identity"]) if is_subject else one["identity"]
             # An earlier release left certificates out, so one that is missing here need not have been removed.
-            certificate = one["type"] == identity_type(one["identity"]) == "X509" and (new or one["identity"] in ours)
+            certificate = is_subject and (new or stored in ours)
             if one["type"] != "OIDC" and not certificate:
                 self._ledger.leave(f"identity of type {one['type']}", name)
                 continue
             with self._ledger.trying(f"identity {one['identity']} of {name}"):
-                if new:
-                    self._job.post(path, {"identity": one["identity"], "authtype": one["type"]})
-                elif one["identity"] not in ours:  # It may have been removed here since an earlier run.
+                if new and stored not in ours:  # Rucio may have both spellings of a subject.
+                    self._job.post(path, {"identity": stored, "authtype": one["type"]})
+                    ours.add(stored)
+                elif stored not in ours:  # It may have been removed here since an earlier run.
                     raise UnsupportedOperation(
                         "It is a member in Rucio, and not in Kestrel. Add it, or remove it there."
                     )

@@ -6,15 +6,15 @@ from typing import Annotated
 
 import msgspec
 
-from kestrel.api.access import certificates
 from kestrel.api.access.authentication import token_of
+from kestrel.api.access.certificates import holder_of
 from kestrel.api.access.passwords import check_password
 from kestrel.api.call import Call
 from kestrel.api.inputs import MOST_ITEMS
 from kestrel.api.rucio_forms import rucio_wall_date
 from kestrel.api.table import HAS_SECRET, Input, Who, route
 from kestrel.catalogue.db.transaction import Tx
-from kestrel.catalogue.people import access, passwords
+from kestrel.catalogue.people import access, certificates, passwords
 from kestrel.model.accounts import is_x509
 from kestrel.model.errors import CannotAuthenticate, UnsupportedOperation
 from kestrel.model.settings import API_TOKEN_LIFE, X509_PORT
@@ -84,16 +84,17 @@ def _in_headers(token: str, expires_at: WallTime) -> Response:
 @route("GET", "/auth/x509_proxy", Who.PUBLIC)
 async def log_in_with_certificate(call: Call) -> Response:
     """On the port `x509.port`. It takes X-Rucio-Account, and its token ends no later than the certificate or proxy."""
-    holder, account = certificates.holder(call.request, call.grid[X509_PORT]), call.request.header("x-rucio-account")
+    holder, account = holder_of(call.request, call.grid[X509_PORT]), call.request.header("x-rucio-account")
 
     async def work(tx: Tx) -> tuple[str, WallTime]:
         if (left := holder.until - await tx.wall()) <= timedelta(0):
             raise CannotAuthenticate("The certificate or proxy has expired.")
-        for name in filter(is_x509, holder.spellings):
-            login = await access.find_login(tx, name, account or None)
-            if login and login.password_hash is None:  # Otherwise it is a user name that looks like a subject.
-                return await access.issue(tx, login, min(left, tx.grid[API_TOKEN_LIFE]))
-        raise CannotAuthenticate(f"{holder.spellings[-1]} may not act as {'this' if account else 'any'} account.")
+        login = await access.find_login(tx, holder.subject, account or None) if is_x509(holder.subject) else None
+        if not login or login.password_hash is not None:  # With that it is a user name that looks like a subject.
+            raise CannotAuthenticate(f"{holder.subject} may not act as {'this' if account else 'any'} account.")
+        issued = await access.issue(tx, login, min(left, tx.grid[API_TOKEN_LIFE]))
+        await certificates.note_sign_in(tx, login.identity, holder.authority, holder.links, entitled=holder.entitled)
+        return issued
 
     return _in_headers(*await call.context.db.run(work))
 
