@@ -13,9 +13,9 @@ from unittest.mock import AsyncMock
 import pytest
 
 from kestrel.launcher.processes import unprivileged
-from kestrel.model.stores import StoreKind
+from kestrel.model.stores import Seal, StoreKind
 from kestrel.standin.disk import SYNCED
-from kestrel.storage.errors import StorageError
+from kestrel.storage.errors import Spoilt, StorageError
 from kestrel.storage.root.connection import Connection
 from tests.support.standins import Standins, speaking
 from tests.support.xrootd import running_xrootd, running_xrootd_cluster
@@ -163,8 +163,12 @@ async def test_a_sync_takes_two_round_trips(driver, issuer, tmp_path, monkeypatc
 async def test_a_sync_that_overtakes_its_truncation_does_not_count(driver, issuer, tmp_path):
     with Standins(tmp_path, issuer, {"X": speaking("xrootd-5.9", puts_off_truncation=True)}) as standins:
         path = await written(driver, store := standins["X"].store)
-        assert await driver.sync(store, path, len(DATA), yes())
+        with pytest.raises(Spoilt, match="out of turn"):
+            await driver.sync(store, path, len(DATA), yes())
+        assert await driver.sync(store, path := await written(driver, store), len(DATA), yes())
         assert SYNCED in os.listxattr(standins["X"].root / path)
+        driver._syncs._one_by_one.clear()
+        assert (await driver.abilities(as_xrootd(standins["X"]).store)).syncs_on_request
 
 
 async def test_a_connection_that_a_restart_has_closed_is_replaced(driver, issuer, tmp_path):
@@ -185,3 +189,14 @@ async def test_a_redirector_leads_to_the_server_that_has_the_file(driver, issuer
             os.utime(file, (1e9, 1e9))
             assert await driver.sync(store, file.name, len(DATA), yes())
             assert file.stat().st_mtime > 1e9 and file.read_bytes() == DATA
+
+
+async def test_a_file_that_is_open_for_a_sync_is_served_under_another_name(driver, site):
+    path = await written(driver, site.store)
+
+    async def allowed():
+        assert await driver.seal(site.store, path, f"{path}2", Seal.MOVE)
+        assert (await driver.check(site.store, f"{path}2", len(DATA), whole=True)).facts[1] == zlib.adler32(DATA)
+        return False
+
+    assert not await driver.sync(site.store, path, len(DATA), allowed)

@@ -575,9 +575,27 @@ MUTATIONS = {
     ),
     "only-the-syncers-check-counts": Mutation(
         "decisions/uploads/attempts.py",
-        "tape, attempt.syncer)",
-        "tape, _)",
+        "tape) if not attempt.syncer:",
+        "tape):",
         "transfers/test_synced_uploads.py::test_a_check_from_before_another_took_the_turn_lists_nothing",
+    ),
+    "refused-sync-spoils-its-path": Mutation(
+        "storage/webdav/syncing.py",
+        "_failure(store, error, Spoilt)",
+        "_failure(store, error)",
+        "transfers/test_failed_syncs.py::test_a_path_whose_sync_has_failed_is_never_listed",
+    ),
+    "unfinished-copy-may-have-failed-its-sync": Mutation(
+        "decisions/uploads/saving.py",
+        " or copy.read_at is not None",
+        "",
+        "transfers/test_failed_syncs.py::test_a_copy_whose_mover_died_in_its_sync_is_not_adopted_once_the_file_is_saved",
+    ),
+    "sync-off-holds-for-the-program": Mutation(
+        "storage/webdav/sealing.py",
+        " and store.sync is not Sync.OFF",
+        "",
+        "transfers/test_failed_syncs.py::test_no_sync_is_believed_at_a_store_where_it_is_off",
     ),
     "restored-upload-is-not-synced": Mutation(
         "verification/syncing.py",

@@ -1,8 +1,8 @@
 """Where no site has installed anything, a sync saves an upload. It never touches a path that is listed."""
 
 import asyncio
-from contextlib import suppress
 from functools import partial
+from unittest.mock import AsyncMock
 
 import pytest
 
@@ -18,6 +18,7 @@ from kestrel.storage.root.protocol import Verb
 from kestrel.storage.webdav import syncing
 from kestrel.storage.webdav.syncing import Syncs
 from kestrel.verification.sealing import Sealer
+from kestrel.verification.syncing import Syncer
 from kestrel.verification.uploads import UploadChecker
 from tests.support.rig import eventually
 from tests.support.standins import speaking
@@ -68,19 +69,19 @@ async def test_an_upload_to_xrootd_is_saved_by_its_claim(grid, verbs, data, seal
     assert survives(rig, "A", data)
 
 
-@pytest.mark.parametrize("why", ["it fails", "it is off", "restored"])
+@pytest.mark.parametrize("why", ["it is not sent", "it is off", "restored"])
 async def test_without_a_sync_it_settles(grid, verbs, monkeypatch, why):
     rig = await grid(A=XROOTD)
     file, upload = await sent(rig)
-    if why == "it fails":
+    if why == "it is not sent":
         ask = Connection.ask
-        monkeypatch.setattr(Connection, "ask", lambda self, verb, *rest: ask(self, verb + (verb == Verb.SYNC), *rest))
+        monkeypatch.setattr(Connection, "ask", lambda self, verb, *rest: ask(self, verb + (verb == Verb.OPEN), *rest))
     elif why == "it is off":
         await rig.change("A", sync="off")
     else:
         upload = (file := await rig.step(file, upload, attempts.Restored())).still(upload)
     after = await rig.checker.claimed(file, upload, None)
-    assert after.settling and not after.available and bool(verbs) == (why == "it fails")
+    assert after.settling and not after.available and bool(verbs) == (why == "it is not sent")
 
 
 @pytest.mark.parametrize(
@@ -142,6 +143,7 @@ def pause(monkeypatch):
         return await sync(self, *arguments)
 
     monkeypatch.setattr(Syncs, "sync", held_up)
+    monkeypatch.setattr(Syncer, "_renew", AsyncMock())
     return reached, go_on
 
 
@@ -152,14 +154,20 @@ async def test_a_syncer_that_wakes_after_another_has_listed_the_file_does_not_to
     await reached.wait()
     with pytest.raises(Later, match="Another process is syncing"):
         await other.claimed(file, upload, None)
-    await rig.step(file, upload, attempts.SyncEnded((await rig.file("f")).still(upload).attempt.syncer))
-    assert (await other.claimed(file, upload, None)).available
+    await fall_silent(rig, file, upload)
+    async with rig.running(verifier):
+        await eventually(lambda: holders(rig))
     verbs.clear()
     go_on.set()
-    assert (await late).available and verbs == [Verb.OPEN, Verb.CLOSE]
+    await asyncio.gather(late, return_exceptions=True)
+    assert Verb.OPEN in verbs and Verb.TRUNCATE not in verbs and survives(rig, "A", SMALL)
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="silent-syncer-holds-its-upload")
+async def fall_silent(rig, file, upload):
+    await rig.step(file, upload, attempts.Promised())
+    await rig.advance(2 * attempts.SYNC_LEASE)
+
+
 async def test_a_syncer_that_falls_silent_with_the_file_open_holds_nothing_up(grid, monkeypatch):
     rig, reached, ask, silenced = await grid(A=XROOTD), asyncio.Event(), Connection.ask, {}
 
@@ -170,28 +178,25 @@ async def test_a_syncer_that_falls_silent_with_the_file_open_holds_nothing_up(gr
         return ask(self, verb, *rest)
 
     monkeypatch.setattr(Connection, "ask", held_up)
-    monkeypatch.setattr(syncing, "_LOCKED_FOR", 0)
+    monkeypatch.setattr(syncing, "SYNCING_RATE", 1)  # So it never gives up.
+    monkeypatch.setattr(Syncer, "_renew", AsyncMock())
     file, upload = await sent(rig)
     silent = asyncio.create_task(rig.checker.claimed(file, upload, None))
     await reached.wait()
-    await rig.step(file, upload, attempts.SyncEnded((await rig.file("f")).still(upload).attempt.syncer))
-    with suppress(StorageError):
-        await UploadChecker(rig.context).claimed(file, upload, None)
-    after = await rig.file("f")
+    await fall_silent(rig, file, upload)
+    async with rig.running(verifier):
+        await eventually(lambda: holders(rig))
+    assert not silent.done() and survives(rig, "A", SMALL)
     silent.cancel()
-    assert after.available or after.settling
 
 
 async def test_a_check_from_before_another_took_the_turn_lists_nothing(grid):
     rig = await grid(A=XROOTD)
     file, upload = await sent(rig)
     await rig.step(file, upload, attempts.SyncBegun(upload.attempt.final, 1))
-    await rig.advance(attempts.SYNC_LEASE)
-    await rig.step(file, upload, attempts.SyncBegun(upload.attempt.final, 2))
-    for earlier in (0, 1):
-        assert not (
-            await rig.step(file, upload, attempts.Verified(upload.attempt.final, True, syncer=earlier))
-        ).available
+    for event in attempts.SyncBegun(upload.attempt.final, 2), attempts.SyncEnded(2), attempts.SyncSpoilt(1, 7):
+        await rig.step(file, upload, event)
+        assert not (await rig.step(file, upload, attempts.Verified(upload.attempt.final, True))).available
 
 
 async def test_a_mover_that_wakes_after_the_file_was_saved_does_not_touch_its_copy(grid, verbs, pause):

@@ -10,6 +10,7 @@ from kestrel.catalogue.lifecycle.replicas import Observation, Verdict
 from kestrel.catalogue.policy import buffers
 from kestrel.decisions.files import transitions
 from kestrel.decisions.files.transitions import buffer_reading_due, goes_to_tape, left_to_settle
+from kestrel.decisions.stores.store_habits import is_asked_to_sync
 from kestrel.decisions.stores.store_kinds import trust_in
 from kestrel.decisions.uploads import attempts, saving, uploading
 from kestrel.model.files import DISCARDED, File, Replica, ReplicaState
@@ -64,6 +65,7 @@ class Verifier:
         self._replace = batched_writes(context.db, replicas.replace_in_buffer)
         self._guard = batched_writes(context.db, upload_steps.guard)
         self._advance = batched_writes(context.db, upload_steps.advance)
+        self.cuts = unseen_cuts.UnseenCuts(context)
         self._unhurried: Counter[int] = Counter()
 
     async def confirm_on_tape(self, task: Task, id_: int) -> None:
@@ -237,16 +239,20 @@ class Verifier:
         if not store.readable(file.seen_at):
             raise Later(f"{store.name} is not open for reading.", delay=30)
         for replica in file.at(store.id, ReplicaState.AVAILABLE):
-            if task.job == Job.RECHECK and await self._is_served_rightly(file, replica):
+            # A power cut can leave zeros under the right size and checksum, and a small reading is one request too.
+            small = task.job == Job.RECHECK and not store.tape and file.bytes <= self._context.db.grid[READ_DIRECTLY]
+            passes = self._passes_reading if small else self._is_served_rightly
+            if task.job == Job.RECHECK and await passes(file, replica):
                 continue
+            thorough = small or task.job == Job.PROBE
             if not (store.sums_afresh and await self._has_its_size(file, replica)):
                 facts = await self._looks.facts(file, replica)
-            elif task.job == Job.PROBE:
+            elif thorough:
                 facts = Facts(file.bytes, file.adler32)  # Its checksum would cost a reading, and one follows.
             else:
                 continue
             fault = fault_in(file, facts)
-            read = not store.tape and worth_reading(file, facts) and (task.job == Job.PROBE or fault is not None)
+            read = not store.tape and worth_reading(file, facts) and (thorough or fault is not None)
             if read:
                 fault = await self._read_in_turn(task, file, replica)
             elif task.job == Job.PROBE and not fault and goes_to_tape(file, store):
@@ -255,6 +261,8 @@ class Verifier:
                 fault = fault or _fault_at(await self._locality(file, replica))
             elif not fault and not trust_in(store).asks_its_disks:
                 fault = await self._looks.serving(file, replica)
+            if fault and task.job == Job.RECHECK:
+                await self.cuts.found_damaged(file, replica)
             if fault or read:
                 await self._note(file, replica, Verdict.FAULTY if fault else Verdict.READ, fault)
 
@@ -310,7 +318,8 @@ class Verifier:
     async def _recover(self, file: File, replica: Replica) -> bool:
         if not (facts := await self._sifter.promising(file, replica)):
             return False
-        unsafe = replica.state is ReplicaState.DELETING or replica.signed
+        unsynced = is_asked_to_sync(self._context.db.grid.stores[replica.store]) and not replica.verified_at
+        unsafe = replica.state is ReplicaState.DELETING or replica.signed or unsynced
         verdict = Verdict.READ
         if self._context.db.grid.stores[replica.store].tape:
             locality = await self._locality(file, replica)
@@ -326,7 +335,10 @@ class Verifier:
         return sound
 
     async def _moved(self, file: File, replica: Replica) -> Replica:
-        """A late DELETE may still land on a path that was handed to deletion, and a write on a client's."""
+        """A late DELETE may still land on a path that was handed to deletion, and a write on a client's.
+
+        One that never passed its check may have been given up for a failed sync.
+        """
         if not uploading.may_write(store := self._context.db.grid.stores[replica.store], file.seen_at):
             raise Later(f"Its good bytes must be copied within {store.name}, which is not open for writing.", delay=30)
         for earlier in transitions.rewrites(file, replica.store)[1:]:  # None goes while the file is lost.
@@ -427,7 +439,7 @@ async def main(context: Context) -> None:
         context.repeat(partial(early_bytes.measure, context), every=2, dozes=True),
         _look_after_stores(context),
         context.repeat(Returns(context).step, every=0.5),
-        context.repeat(unseen_cuts.UnseenCuts(context).step, every=unseen_cuts.EVERY),
+        context.repeat(verifier.cuts.step, every=unseen_cuts.EVERY),
         context.repeat(SpaceWatch(context).step, every=1),
         context.repeat(partial(context.db.run, scrubbing.step), every=2),
     )

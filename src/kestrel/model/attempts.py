@@ -52,8 +52,10 @@ class Attempt(Struct, frozen=True, omit_defaults=True, gc=False):
     copier: int | None = None  # Tells the process that has the lease from others that asked for it.
     copying_until: datetime | None = None  # The lease of the try that is under way.
     resting_until: datetime | None = None  # After a try that failed.
-    syncer: int = 0  # Tells the process whose turn it is to sync and check the final path. 0 if none ever asked.
+    syncer: int = 0  # Tells the process that may be syncing the final path, until it has recorded the result.
     syncing_until: datetime | None = None
+    synced: int | None = None  # The final path whose sync has succeeded.
+    spoilt: int | None = None  # A former final path to which it was moved, and whose sync failed or may have.
     lends: bool = False  # While it is sealed by a copy, its client's path is a source of the copies that may save it.
     guards: tuple[int, ...] = ()  # The stores that are to get a guard copy.
     copied: bool = False  # A mover made it, at the site of its unsaved source.

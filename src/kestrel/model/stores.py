@@ -208,6 +208,11 @@ class Store:
         return self.url, self.kind, self.token_base, self.tape
 
     @property
+    def syncs_when_summing(self) -> bool:
+        """Kestrel's checksum program answers there, and its syncs are believed."""
+        return self.syncs and self.sync is not Sync.OFF
+
+    @property
     def sums_afresh(self) -> bool:
         """Each request for a checksum costs it a reading of the file, and finds rot."""
         return (self.fresh_sums or self.syncs) and not self.tape

@@ -20,6 +20,7 @@ from kestrel.standin.spec import StoreSpec
 from kestrel.standin.syncs import Syncs
 
 _ATTRIBUTE = "user.kestrel.adler32"
+OPENED_AS = "user.kestrel.opened"  # The name under which a sync last opened a file. XRootD locks only that.
 SYNCED = "user.kestrel.synced"  # The attribute of a file that a power cut spares.
 _CACHED = struct.Struct("<qqI")  # The mtime and size when the checksum was taken, and the checksum.
 UNFINISHED, FINISHED = 0o600, 0o644  # File modes, where a dialect tells the two apart.
@@ -68,7 +69,8 @@ class Disk:
             try:
                 fcntl.flock(file, fcntl.LOCK_SH | fcntl.LOCK_NB)
             except BlockingIOError:
-                return True
+                by_name = OPENED_AS in os.listxattr(file.fileno())
+                return not by_name or os.getxattr(file.fileno(), OPENED_AS) == path.encode()
         return False
 
     def path_of(self, descriptor: int) -> str:

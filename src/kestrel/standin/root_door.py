@@ -13,7 +13,7 @@ from typing import BinaryIO, NamedTuple
 from urllib.parse import unquote
 
 from kestrel.standin.access import Denied, Grant
-from kestrel.standin.disk import SYNCED, Disk
+from kestrel.standin.disk import OPENED_AS, SYNCED, Disk
 from kestrel.standin.faults import get_fault
 from kestrel.standin.pacing import Stage
 from kestrel.standin.paths import inside_root
@@ -167,6 +167,7 @@ class _Visit:
         except BlockingIOError:
             file.close()
             raise _Refusal(Errno.LOCKED, f"Output file {path} is already opened by 1 writer; open denied.") from None
+        os.setxattr(file.fileno(), OPENED_AS, path.encode())
         self._file, self._path, self._changed = file, path, False
         self._disk.updating.add(path)
         return struct.pack("4s8x", _HANDLE) + self._status(path)

@@ -45,6 +45,13 @@ class StillOpen(StorageError):
     """The file is being written. Its kind is BUSY, since that is no fault of the store."""
 
 
+class Spoilt(StorageError):
+    """A sync was sent, and is not known to have succeeded.
+
+    Linux reports a failed write-back once, and goes on serving the file from memory. So no later answer clears it.
+    """
+
+
 class CanOverwrite(StorageError):
     """An uploader's token can do more there than make its own file."""
 

@@ -1,8 +1,10 @@
 """Has a store sync a sealed upload before its check, so that it need not settle. See journal/synced-uploads.md.
 
+Invariant: a path gets one sync, and is never listed if that may have been sent and is not known to have succeeded.
+Its bytes are copied to a new path instead.
+
 A sync opens the file for writing. Invariant: no path that is listed, or may have been confirmed, is touched by one.
-An attempt has one syncer at a time, and only that one's check counts. It makes sure of its turn once more when it has
-the file open, and from then on the store lets no check pass.
+Nothing is listed during a syncer's turn, and it makes sure of that turn once more when it has the file open.
 """
 
 import asyncio
@@ -11,9 +13,6 @@ import secrets
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from functools import partial
-from typing import NamedTuple, TypeVar
-
-from msgspec.structs import replace
 
 from kestrel.catalogue.lifecycle.upload_steps import Step
 from kestrel.decisions.files import transitions
@@ -24,30 +23,24 @@ from kestrel.model.files import File, Replica
 from kestrel.model.tasks import Later
 from kestrel.runner.context import Context
 from kestrel.runner.worker import looker
-from kestrel.storage.errors import StorageError
+from kestrel.storage.errors import Spoilt, StorageError
 
 log = logging.getLogger(__name__)
 
-T = TypeVar("T")
-
-
-class Turn(NamedTuple):
-    syncer: int = 0
-    synced: bool = False
-
-    def verified(self, by_check: attempts.Verified) -> attempts.Verified:
-        return replace(by_check, synced=by_check.synced or self.synced, syncer=self.syncer)
+ANOTHERS_TURN = "Another process is syncing it."
 
 
 async def try_to_sync(
     context: Context, file: File, replica: Replica, allowed: Callable[[], Awaitable[bool]], server: str = ""
 ) -> bool:
-    """Whether it did. A file that was not synced is none the worse, and is saved in one of the slower ways."""
+    """Whether it did. If not, the file is saved in one of the slower ways. Raises Spoilt if it must be written anew."""
     store = context.db.grid.stores[replica.store]
     try:
         return await context.driver.sync(store, file.path(replica), file.bytes, allowed, server)
     except StorageError as error:
         log.warning("%s is not synced: %s", file.did, error)
+        if isinstance(error, Spoilt):
+            raise
         return False
 
 
@@ -55,27 +48,38 @@ class Syncer:
     def __init__(self, context: Context, advance: Callable[[Step], Awaitable[File | None]]) -> None:
         self._context, self._advance, self._look = context, advance, looker(context)
 
-    async def before(
-        self, check: Callable[[], Awaitable[T]], file: File, upload: Replica, *, may_write: bool = True
-    ) -> tuple[T, Turn]:
-        """Syncs its final path if that is of use, and then checks it. Raises Later while it is another's turn."""
-        if not ((may_write and self._is_wanted(file, upload)) or record_of(upload).syncer):
-            return await check(), Turn()
-        begun = attempts.SyncBegun(record_of(upload).final, 1 + secrets.randbits(62))
-        if not self._has_turn(await self._advance(Step(file.id, upload, begun)), upload, begun):
-            raise Later("Another process is syncing it.", delay=1)
+    async def sync(self, file: File, upload: Replica, *, may_write: bool = True) -> bool:
+        """Whether its final path is synced, now or from before. Call it before each check of that path.
+
+        Raises Later while it is another's turn, and if the path has been given up.
+        """
+        attempt = record_of(upload)
+        if attempt.syncer and not attempts.is_being_synced(attempt, file.seen_at):
+            raise await self._give_up_path(file, upload, attempt.syncer, "Its sync has had no result.")
+        if attempt.syncer:
+            raise Later(ANOTHERS_TURN, delay=1)
+        if attempt.synced == attempt.final or not (may_write and self._is_wanted(file, upload)):
+            return attempt.synced == attempt.final
+        begun = attempts.SyncBegun(attempt.final, 1 + secrets.randbits(62))
+        after = await self._advance(Step(file.id, upload, begun))
+        if not self._has_turn(after, upload, begun):
+            if after and (now := after.still(upload)) and record_of(now).synced == attempt.final:
+                return True
+            raise Later(ANOTHERS_TURN, delay=1)
         renewing = asyncio.create_task(self._renew(Step(file.id, upload, attempts.SyncGoesOn(begun.syncer))))
         try:
-            allowed, server = partial(self._is_allowed, file, upload, begun), record_of(upload).server
-            wanted = may_write and self._is_wanted(file, upload)
-            synced = wanted and await try_to_sync(self._context, file, file.sealed(upload), allowed, server)
-            return await check(), Turn(begun.syncer, synced)
-        except (StorageError, Later):
-            renewing.cancel()
-            await self._advance(Step(file.id, upload, attempts.SyncEnded(begun.syncer)))
-            raise
+            allowed = partial(self._is_allowed, file, upload, begun)
+            synced = await try_to_sync(self._context, file, file.sealed(upload), allowed, attempt.server)
+        except Spoilt as error:
+            raise await self._give_up_path(file, upload, begun.syncer, str(error)) from None
         finally:
             renewing.cancel()
+        await self._advance(Step(file.id, upload, attempts.SyncEnded(begun.syncer, synced)))
+        return synced
+
+    async def _give_up_path(self, file: File, upload: Replica, syncer: int, why: str) -> Later:
+        await self._advance(Step(file.id, upload, attempts.SyncSpoilt(syncer, transitions.new_incarnation(file))))
+        return Later(f"{why} It will be copied to a new path.", blamed=upload.store)
 
     def _is_wanted(self, file: File, upload: Replica) -> bool:
         """One that was open at a restore may have been confirmed since."""
@@ -93,7 +97,7 @@ class Syncer:
         return bool(latest and (now := self._has_turn(latest, upload, begun)) and self._is_wanted(latest, now))
 
     async def _renew(self, step: Step) -> None:
-        """If that fails the turn passes on, which costs only time."""
+        """If that fails the path may be given up, which costs a copy."""
         with suppress(Exception):
             while True:
                 await asyncio.sleep(attempts.SYNC_LEASE.total_seconds() / 3)

@@ -63,12 +63,17 @@ class UnseenCuts:
         ]
 
     async def _look(self, file: File, replica: Replica) -> None:
-        """One that is missing or short has all its store's young replicas checked. Only that condemns any."""
-        store, now = self._context.db.grid.stores[replica.store], file.seen_at
+        store = self._context.db.grid.stores[replica.store]
         with suppress(StorageError):
-            if store.down or not store.readable(now) or await size_of(self._context, file, replica) == file.bytes:
+            if store.down or not store.readable(file.seen_at):
                 return
-            if store.id not in self._found_at or now > self._found_at[store.id] + NOTICED_WITHIN:
-                self._found_at[store.id] = now
-                check = partial(probes.add_unsettled, store=store.id, start=now - store.settling - NOTICED_WITHIN)
-                await self._context.db.run(partial(check, end=now), long=True)
+            if await size_of(self._context, file, replica) != file.bytes:
+                await self.found_damaged(file, replica)
+
+    async def found_damaged(self, file: File, replica: Replica) -> None:
+        """Has all replicas read that the same power cut may have reached. Only that condemns any."""
+        store, now = self._context.db.grid.stores[replica.store], file.seen_at
+        if store.id not in self._found_at or now > self._found_at[store.id] + NOTICED_WITHIN:
+            self._found_at[store.id] = now
+            start = (replica.verified_at or now) - store.settling - NOTICED_WITHIN
+            await self._context.db.run(partial(probes.add_unsettled, store=store.id, start=start, end=now), long=True)

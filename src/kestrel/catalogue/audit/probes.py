@@ -39,10 +39,10 @@ async def add_for_dump(tx: Tx, files: Collection[int], store: int, job: Job, fin
 
 
 async def add_unsettled(tx: Tx, store: int, start: datetime, end: datetime) -> None:
-    """Has the replicas checked that were listed there in that time."""
+    """Has the replicas read that were listed there in that time. A power cut may leave sizes and checksums right."""
     if store in tx.grid.stores:
         pairs = [(file, store) for file in await tx.column(SQL.listed_between, store, start, end)]
-        await add(tx, pairs, Job.CHECK, Urgency.ORDINARY, "its store went down before it had settled")
+        await add(tx, pairs, Job.PROBE, Urgency.ORDINARY, "its store went down before it had settled")
 
 
 async def latest_listed(

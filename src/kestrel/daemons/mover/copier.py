@@ -19,7 +19,7 @@ from kestrel.decisions.files.transitions import SENT_WITHIN
 from kestrel.decisions.scheduling import headway
 from kestrel.decisions.scheduling.lanes import Copy
 from kestrel.decisions.scheduling.scheduler import Scheduler
-from kestrel.decisions.stores.store_habits import is_asked_to_sync
+from kestrel.decisions.stores.store_habits import habits_of, is_asked_to_sync
 from kestrel.decisions.traffic.routing import Obstacle
 from kestrel.decisions.uploads import saving
 from kestrel.model.files import File, Replica
@@ -31,7 +31,7 @@ from kestrel.runner.context import Context
 from kestrel.runner.worker import BUSY_REST, looker, outcome_of
 from kestrel.storage.busy import waiting_at_most
 from kestrel.storage.driver import Facts, Permit, Sums
-from kestrel.storage.errors import Failure, NoServerWithRoom, StorageError, TooSmall
+from kestrel.storage.errors import Failure, NoServerWithRoom, Spoilt, StorageError, TooSmall
 from kestrel.verification.checks import MISSING, facts_of, fault_in, fault_of
 from kestrel.verification.md5s import Md5s
 from kestrel.verification.syncing import try_to_sync
@@ -106,8 +106,8 @@ class Copier:
 
     async def _adopt(self, copy: Copy, file: File, replica: Replica) -> None:
         try:
-            # A client may be waiting, and a redirector takes seconds to say that a path is empty.
-            fault = saving.needs_new_copy(file) or await self._fault_of_orphan(file, replica)
+            # Its sync may have failed. And a client may be waiting, while a redirector takes seconds to deny a path.
+            fault = saving.was_to_save(file, replica) or await self._fault_of_orphan(file, replica)
         except StorageError as error:
             if error.kind is Failure.BUSY:
                 raise
@@ -190,14 +190,14 @@ class Copier:
         self._came_from[replica.incarnation] = source
 
     async def _may_sync(self, file: File, replica: Replica) -> bool:
-        """While its file is unsaved, another mover that finds this copy gives it up, and never lists it."""
+        """Another mover that finds this copy gives it up, and never lists it."""
         now = await self._look(file.id)
         return bool(now and now.still(replica) and saving.needs_new_copy(now))
 
     async def _saves_by_sync(self, file: File, replica: Replica) -> bool:
         """The site may have dropped its checksum program since its trial, so only this copy's own answer counts."""
         store = self._context.db.grid.stores[replica.store]
-        if file.available or not (store.syncs and store.settling) or store.tape:
+        if file.available or not (store.syncs_when_summing and store.settling) or store.tape:
             return False
         try:
             checked = await self._context.driver.check(store, file.path(replica), file.bytes, adler32=file.adler32)
@@ -266,7 +266,7 @@ class Copier:
     async def _pull(
         self, copy: Copy, file: File, source: Replica, replica: Replica, token: Permit | None
     ) -> Mishap | Ending:
-        """Only our own check decides: a copy that is reported as failed may have landed, and the reverse."""
+        """Our own check decides: a copy that is reported as failed may have landed, and the reverse."""
         stores = self._context.db.grid.stores
         origin, destination = stores[source.store], stores[replica.store]
         driver, path, complaint = self._context.driver, file.path(replica), None
@@ -302,7 +302,11 @@ class Copier:
         self._scheduler.transferred(copy, unchecked=not complaint)
         arrived = time.monotonic()
         if not complaint and is_asked_to_sync(destination) and destination.settling and saving.needs_new_copy(file):
-            synced = await try_to_sync(self._context, file, replica, partial(self._may_sync, file, replica))
+            try:
+                synced = await try_to_sync(self._context, file, replica, partial(self._may_sync, file, replica))
+            except Spoilt as error:
+                self._scheduler.transferred(copy, unchecked=False)
+                return Mishap(str(error), Side.DESTINATION)
         asked = time.monotonic()
         try:
             passed = not complaint and await driver.passes(destination, path, Facts(file.bytes, file.adler32))
@@ -311,6 +315,8 @@ class Copier:
             busy = error.kind is Failure.BUSY
             self._scheduler.transferred(copy, unchecked=not complaint and (busy or error.kind in SILENT))
             return Mishap(str(complaint or error), Side.BUSY if busy else Side.DESTINATION)
+        if not fault and complaint and habits_of(destination).syncing_query is not None:  # Its sync may have failed.
+            return Mishap(str(complaint), Side.DESTINATION)
         if not fault:
             self._scheduler.timed(copy, file.bytes, arrived, asked, time.monotonic())
             return Ending.SYNCED if synced else Ending.VERIFIED

@@ -131,7 +131,7 @@ def needs(file: File) -> set[Need]:
 
 
 def may_lose_new_replicas(store: Store) -> bool:
-    return bool(store.settling) and not (store.tape or store.syncs)
+    return bool(store.settling) and not (store.tape or store.syncs_when_summing)
 
 
 def to_recheck(before: File, file: File, grid: Grid) -> list[Store]:

@@ -47,9 +47,13 @@ def begin(
     incarnation: int | None = None,
     folder: str | None = None,
 ) -> Replica:
-    """Records an attempt to write the file, under a path that has never been used."""
+    """Records an attempt to write the file, under a path that has never been used.
+
+    A mover's copy has a date only if it is to save its file.
+    """
     incarnation = incarnation or new_incarnation(file)
-    written = file.seen_at if state in DISCARDED else None
+    saves = state is ReplicaState.COPYING and not file.available
+    written = file.seen_at if saves or state in DISCARDED else None
     if state is not ReplicaState.DELETING:  # That one is begun at a path that has been written already.
         folder = folder_for(file.name, file.id, folder)
     path = folder and moved_to(folder, replica_path(file.scope, file.name, file.id, incarnation))

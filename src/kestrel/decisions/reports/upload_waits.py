@@ -43,7 +43,7 @@ def _is_untried(store: Store) -> bool:
 
 def _saves_uploads(store: Store) -> bool:
     pulled = syncs_pulls(store) and seal_of(store) is Seal.COPY
-    return not store.settling or store.syncs or is_asked_to_sync(store) or pulled
+    return not store.settling or store.syncs_when_summing or is_asked_to_sync(store) or pulled
 
 
 def _remedy(store: Store) -> str:

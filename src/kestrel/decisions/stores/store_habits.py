@@ -166,7 +166,8 @@ def syncs_pulls(store: Store) -> bool:
 
 def saves_copies(store: Store) -> bool:
     """Whether a copy that is made there now need not settle."""
-    return not store.tape and (store.syncs or not store.settling or is_asked_to_sync(store) or syncs_pulls(store))
+    syncs = store.syncs_when_summing or is_asked_to_sync(store) or syncs_pulls(store)
+    return not store.tape and (syncs or not store.settling)
 
 
 def is_known_to_move(store: Store) -> bool:

@@ -10,7 +10,7 @@ from kestrel.model.attempts import HOLD, UNSEALED, Attempt, Evidence, Stage
 from kestrel.model.stores import Seal
 
 LEASE = timedelta(seconds=24)  # For which a try at a copy is its maker's alone. Its maker renews that.
-SYNC_LEASE = timedelta(seconds=9)  # The same for a sync and its check.
+SYNC_LEASE = timedelta(seconds=9)  # The same for a sync.
 
 
 class Event(Struct, frozen=True, gc=False):
@@ -67,9 +67,17 @@ class SyncGoesOn(Event, frozen=True):
 
 
 class SyncEnded(Event, frozen=True):
-    """With no result."""
+    """It has succeeded, or has left the file as it was."""
 
     syncer: int
+    synced: bool = False
+
+
+class SyncSpoilt(Event, frozen=True):
+    """It has failed, or its result will never be known. The store's memory may be all that has the bytes."""
+
+    syncer: int
+    fresh: int
 
 
 class Verified(Event, frozen=True):
@@ -81,7 +89,6 @@ class Verified(Event, frozen=True):
     wanted: bool = True
     saved: bool = False
     tape: bool = False
-    syncer: int = 0  # The turn in which it was checked.
 
 
 class Unneeded(Event, frozen=True):
@@ -130,7 +137,7 @@ def step(attempt: Attempt, event: Event, now: datetime) -> Attempt:
         case Stage.SETTLING, Guarded(store) if store not in attempt.guards:
             return replace(attempt, guards=(*attempt.guards, store))
         case Stage.SETTLING | Stage.BUFFERED, MoveUndone(fresh) if was_moved(attempt):
-            return replace(attempt, stage=Stage.PENDING, final=fresh, guards=(), syncing_until=None)
+            return replace(attempt, stage=Stage.PENDING, final=fresh, guards=(), syncer=0, syncing_until=None)
     return attempt
 
 
@@ -152,22 +159,24 @@ def _while_unsealed(attempt: Attempt, event: Event, now: datetime) -> Attempt:
             return replace(attempt, restored=True)
         case CopyBegun(fresh, lends) if not is_being_copied(attempt, now) and not rest(attempt, now):
             begun = replace(attempt, seal=Seal.COPY, evidence=Evidence.SEEN, tries=attempt.tries + 1, copier=fresh)
-            final = fresh if may_be_sealed(attempt) else attempt.final
-            return replace(begun, final=final, copying_until=now + LEASE, lends=lends)
+            begun = _with_final(begun, fresh) if may_be_sealed(attempt) else begun
+            return replace(begun, copying_until=now + LEASE, lends=lends)
         case Guarded(store) if attempt.lends and store not in attempt.guards:
             return replace(attempt, guards=(*attempt.guards, store))
         case CopyGoesOn(attempt.final) if attempt.copying_until:
             return replace(attempt, copying_until=now + LEASE)
-        case CopyFailed(attempt.final, fresh):  # The rest doubles, since nothing of an unlisted file is deleted.
-            until = now + timedelta(seconds=2 ** min(attempt.tries - 1, 16))
-            return replace(attempt, final=fresh, copying_until=None, syncing_until=None, resting_until=until, guards=())
-        case SyncBegun(attempt.final, syncer) if not (attempt.syncing_until and now < attempt.syncing_until):
+        case CopyFailed(attempt.final, fresh):
+            return _after_failed_write(attempt, fresh, now)
+        case SyncBegun(attempt.final, syncer) if not attempt.syncer and attempt.synced != attempt.final:
             return replace(attempt, syncer=syncer, syncing_until=now + SYNC_LEASE)
         case SyncGoesOn(attempt.syncer) if attempt.syncing_until:
             return replace(attempt, syncing_until=now + SYNC_LEASE)
-        case SyncEnded(attempt.syncer):
-            return replace(attempt, syncing_until=None)
-        case Verified(attempt.final, synced, wanted, saved, tape, attempt.syncer):
+        case SyncEnded(attempt.syncer, synced):
+            return replace(attempt, syncer=0, syncing_until=None, synced=attempt.final if synced else None)
+        case SyncSpoilt(attempt.syncer, fresh):
+            spoilt = attempt.final if was_moved(attempt) else attempt.spoilt
+            return replace(_after_failed_write(attempt, fresh, now), seal=Seal.COPY, spoilt=spoilt)
+        case Verified(attempt.final, synced, wanted, saved, tape) if not attempt.syncer:
             stage = Stage.BUFFERED if tape else Stage.SAVED if synced or saved else Stage.SETTLING
             return replace(attempt, stage=stage if wanted else Stage.SPARE, evidence=Evidence.SEEN, copying_until=None)
         case Unneeded():
@@ -175,6 +184,16 @@ def _while_unsealed(attempt: Attempt, event: Event, now: datetime) -> Attempt:
         case Faulty() if event.pending or attempt.stage is Stage.OPEN:  # Else it is judged anew, with more patience.
             return replace(attempt, stage=Stage.LOST if _is_a_loss(attempt, event) else Stage.FAILED)
     return attempt
+
+
+def _with_final(attempt: Attempt, fresh: int) -> Attempt:
+    return replace(attempt, final=fresh, syncer=0, syncing_until=None)
+
+
+def _after_failed_write(attempt: Attempt, fresh: int, now: datetime) -> Attempt:
+    """The rest doubles with each copy, since nothing of an unlisted file is deleted."""
+    until = now + timedelta(seconds=2 ** min(attempt.tries - 1, 16)) if attempt.tries else None
+    return replace(_with_final(attempt, fresh), copying_until=None, resting_until=until, guards=())
 
 
 def _is_a_loss(attempt: Attempt, fault: Faulty) -> bool:
@@ -214,7 +233,11 @@ def is_being_copied(attempt: Attempt, now: datetime) -> bool:
 
 def is_in_hand(attempt: Attempt, now: datetime) -> bool:
     """Some process has the turn to seal or sync it. Another that asked its store meanwhile could only wait."""
-    return is_being_copied(attempt, now) or (attempt.syncing_until is not None and now < attempt.syncing_until)
+    return is_being_copied(attempt, now) or is_being_synced(attempt, now)
+
+
+def is_being_synced(attempt: Attempt, now: datetime) -> bool:
+    return attempt.syncing_until is not None and now < attempt.syncing_until
 
 
 def rest(attempt: Attempt, now: datetime) -> timedelta:

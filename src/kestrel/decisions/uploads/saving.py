@@ -65,6 +65,11 @@ def needs_new_copy(file: File) -> bool:
     return bool(file.unsaved) and not file.available
 
 
+def was_to_save(file: File, copy: Replica) -> bool:
+    """Of a mover's unfinished copy. Only such a one is ever synced. See `transitions.begin`."""
+    return needs_new_copy(file) or copy.read_at is not None
+
+
 def cannot_wait(file: File, store: int, grid: Grid) -> bool:
     """Whether a copy that was queued as a repair still is one, and so passes a pause. One copy saves an upload."""
     if needs_new_copy(file):

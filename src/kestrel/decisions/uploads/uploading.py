@@ -62,6 +62,11 @@ def record_of(upload: Replica) -> Attempt:
     return upload.attempt
 
 
+def spoilt_path(file: File, upload: Replica) -> Replica | None:
+    """Where its bytes lie after a failed sync, until they have been moved back to be copied."""
+    return file.beside(upload, spoilt) if (spoilt := record_of(upload).spoilt) else None
+
+
 def deadline(file: File, upload: Replica) -> datetime:
     """When an upload that began at the last moment should have ended."""
     return (upload.keep_until or file.seen_at) + transitions.time_to_write(file)
@@ -137,8 +142,8 @@ def take(file: File, replica: Replica, event: Event, grid: Grid) -> Attempt:
     if before.stage not in UNSEALED:
         _after_sealing(file, replica, after, store)
     elif after.stage in UNSEALED:
-        if after.final != before.final and attempts.may_be_sealed(before):
-            _leave(file, file.sealed(replica))
+        if after.final != before.final and (attempts.may_be_sealed(before) or before.syncer):
+            _leave(file, file.sealed(replica), takes_room=after.spoilt != before.final)  # Its upload has that room.
         file.change(replica, attempt=after)
     elif after.stage in GIVEN_UP:
         _give_up(file, replica, after, event)

@@ -15,7 +15,7 @@ from kestrel.model.byte_scale import scaled
 from kestrel.model.stores import Abilities, Store, Sync
 from kestrel.net.clock import clock
 from kestrel.storage.driver import UNSUMMED, Checked, Facts
-from kestrel.storage.errors import Failure, StillOpen, StorageError
+from kestrel.storage.errors import Failure, StillOpen, Spoilt, StorageError
 from kestrel.storage.tokens import url_of
 from kestrel.storage.trial import FOLDER
 from kestrel.storage.webdav.redirectors import at_server
@@ -109,7 +109,10 @@ class _Trial:
             return not await self._passes(path, facts.bytes, HELD_BACK_FOR)
 
         try:
-            self.syncs_on_request = await self._driver.sync(self._store, path, facts.bytes, is_shut)
+            try:
+                self.syncs_on_request = await self._driver.sync(self._store, path, facts.bytes, is_shut)
+            except Spoilt:  # A server that has answered out of turn is asked step by step from then on.
+                self.syncs_on_request = await self._driver.sync(self._store, path, facts.bytes, is_shut)
         except StorageError as error:
             self.sync_problem = str(error)
             return

@@ -11,7 +11,7 @@ from urllib.parse import unquote, urlsplit
 from kestrel.model.byte_scale import scaled
 from kestrel.model.stores import Store
 from kestrel.net.clock import clock
-from kestrel.storage.errors import Failure, StorageError
+from kestrel.storage.errors import Failure, Spoilt, StorageError
 from kestrel.storage.root import protocol
 from kestrel.storage.root.connection import BROKEN, Connection, OutOfTurn, Redirected, Refused
 from kestrel.storage.root.protocol import Errno, Verb
@@ -48,31 +48,40 @@ class Syncs:
         """
         async with self._turns[store.id]:
             try:
-                with suppress(OutOfTurn):
-                    if store.url not in self._one_by_one:
-                        return await self._sync(store, path, size, allowed, together=True)
-                self._one_by_one.add(store.url)
-                return await self._sync(store, path, size, allowed, together=False)
+                return await self._sync(store, path, size, allowed)
             except (Refused, Redirected, *BROKEN) as error:
                 raise _failure(store, error) from None
 
-    async def _sync(
-        self, store: Store, path: str, size: int, allowed: Callable[[], Awaitable[bool]], *, together: bool
-    ) -> bool:
+    async def _sync(self, store: Store, path: str, size: int, allowed: Callable[[], Awaitable[bool]]) -> bool:
         async with asyncio.timeout(self._session.timeout + _LOCKED_FOR):
             place, connection, opened = await self._open(store, path)
         try:
-            async with asyncio.timeout(2 * self._session.timeout + size / SYNCING_RATE):
+            async with asyncio.timeout(2 * self._session.timeout):
                 handle, (device, found) = opened[:4], protocol.device_and_size(opened[12:])
-                if synced := found == size and await allowed():
-                    _judge(device, *await _answers(connection, self._steps(store, path, handle, size), together))
-                else:
+                if not (synced := found == size and await allowed()):
                     await connection.ask(Verb.CLOSE, handle)
+            if synced:
+                _judge(device, *await self._send(store, connection, self._steps(store, path, handle, size), size))
         except BaseException:
             connection.close()
             raise
         self._keep((store.url, place), connection)
         return synced
+
+    async def _send(
+        self, store: Store, connection: Connection, steps: list[Request], size: int
+    ) -> tuple[bytes | Refused, bytes | Refused]:
+        """The answers to the first step and the last. Those between must all be heard to succeed."""
+        try:
+            async with asyncio.timeout(2 * self._session.timeout + size / SYNCING_RATE):
+                folder, *own, write = await _answers(connection, steps, together=store.url not in self._one_by_one)
+            if refusal := next((one for one in own if isinstance(one, Refused)), None):
+                raise refusal
+        except (Refused, Redirected, *BROKEN) as error:
+            if isinstance(error, OutOfTurn):
+                self._one_by_one.add(store.url)
+            raise _failure(store, error, Spoilt) from None
+        return folder, write
 
     def _steps(self, store: Store, path: str, handle: bytes, size: int) -> list[Request]:
         """At its start XRootD deletes each file whose end is not in `ofs.persist`'s log, which may lie on a disk.
@@ -157,9 +166,8 @@ async def _answers(connection: Connection, requests: list[Request], together: bo
     return answers
 
 
-def _judge(device: int, *answers: bytes | Refused) -> None:
+def _judge(device: int, folder: bytes | Refused, write: bytes | Refused) -> None:
     """XRootD syncs no folder. A name is committed with its file only if one file system has both."""
-    folder, *steps, write = answers
     if isinstance(folder, Refused):
         raise folder
     if protocol.device_and_size(folder)[0] != device:
@@ -167,8 +175,6 @@ def _judge(device: int, *answers: bytes | Refused) -> None:
             "its name and its bytes lie on different file systems, as with `oss.space`. "
             "Only Kestrel's checksum program can sync both"
         )
-    if refusal := next((one for one in steps if isinstance(one, Refused)), None):
-        raise refusal
     if not isinstance(write, Refused):
         raise Refused("it makes folders unasked, as no plain disk does")
     if write.errno != Errno.NOT_FOUND:
@@ -181,7 +187,7 @@ def _named(store: Store, path: str, token: str) -> bytes:
     return f"{name}?authz={token.replace(' ', '%20')}".encode()
 
 
-def _failure(store: Store, error: Exception) -> StorageError:
+def _failure(store: Store, error: Exception, how: type[StorageError] = StorageError) -> StorageError:
     if isinstance(error, TimeoutError):
         why, kind = "it did not answer in time", Failure.TIMEOUT
     elif isinstance(error, EOFError):
@@ -189,4 +195,4 @@ def _failure(store: Store, error: Exception) -> StorageError:
     else:
         why, kind = str(error), Failure.UNREACHABLE if isinstance(error, OSError) else Failure.OTHER
     place = urlsplit(store.url).netloc
-    return StorageError(f"{store.name} could not sync a file over root://{place}: {why}.", store=store.id, kind=kind)
+    return how(f"{store.name} could not sync a file over root://{place}: {why}.", store=store.id, kind=kind)
