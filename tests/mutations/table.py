@@ -208,9 +208,21 @@ MUTATIONS = {
     ),
     "reported-witness-is-read-again": Mutation(
         "decisions/deletion/dooming.py",
-        "if intent.earlier and any(",
+        "if at_stake and any(",
         "if False and any(",
         "transfers/test_reported_witness.py::test_no_copy_goes_on_a_reading_of_a_witness_that_has_been_reported_since",
+    ),
+    "every-proof-heeds-doubts": Mutation(
+        "decisions/deletion/dooming.py",
+        "intent.earlier or intent.read_from or was_good(file, replica)",
+        "intent.earlier",
+        "transfers/test_witness_proofs.py::test_no_copy_goes_on_a_proof_that_a_doubt_or_a_pause_has_followed",
+    ),
+    "pause-is-no-long-reading": Mutation(
+        "verification/long_readings.py",
+        " or self._db.grid.timeline.age(file.seen_at, later.seen_at) > WITNESS_VALIDITY",
+        "",
+        "transfers/test_witness_proofs.py::test_no_copy_goes_on_a_proof_that_a_doubt_or_a_pause_has_followed",
     ),
     "date-needs-both-clocks": Mutation(
         "catalogue/policy/rules.sql",

@@ -2,6 +2,7 @@
 
 from collections import Counter
 from contextlib import suppress
+from datetime import datetime
 from functools import partial
 
 from kestrel.catalogue.audit import probes, scrubbing
@@ -27,6 +28,7 @@ from kestrel.storage.tape import Locality
 from kestrel.verification import doors, early_bytes, plain_redirects, unseen_cuts
 from kestrel.verification.abilities import Trials
 from kestrel.verification.checks import MISSING, facts_of, fault_in, fault_of, size_of, vouched, worth_reading
+from kestrel.verification.long_readings import LongReadings
 from kestrel.verification.looks import Looks
 from kestrel.verification.markers import Renewal, RollCall, mark_new_stores
 from kestrel.verification.nesting import Search
@@ -58,6 +60,7 @@ class Verifier:
         self._times_asked = batched_reads(context.db, probes.times_asked)
         self._dismiss = batched_writes(context.db, probes.dismiss)
         self._looks = Looks(context)
+        self._long = LongReadings(context)
         self._sifter = Sifter(context)
         self._scratches = Scratches(context)
         self.recalls = SingleRecalls(context)
@@ -148,9 +151,11 @@ class Verifier:
             if early and not fault and (after := await self._look(file.id)) and after.still(replica):
                 raise Later("It is settling.", delay=1)  # The copy that saved it has been lost meanwhile.
 
-    async def _note(self, file: File, replica: Replica, verdict: Verdict, detail: str | None) -> None:
+    async def _note(
+        self, file: File, replica: Replica, verdict: Verdict, detail: str | None, until: datetime | None = None
+    ) -> None:
         """`file` is from before the store was asked."""
-        await self._record(Observation(file.id, replica, verdict, detail, began=file.seen_at))
+        await self._record(Observation(file.id, replica, verdict, detail, began=file.seen_at, lasted_until=until))
 
     def _require_settled(self, task: Task, file: File, replica: Replica) -> None:
         store = self._context.db.grid.stores[replica.store]
@@ -251,12 +256,13 @@ class Verifier:
                 facts = Facts(file.bytes, file.adler32)  # Its checksum would cost a reading, and one follows.
             else:
                 continue
-            fault = fault_in(file, facts)
+            fault, last = fault_in(file, facts), file
             read = not store.tape and worth_reading(file, facts) and (thorough or fault is not None)
             if read:
-                fault = await self._read_in_turn(task, file, replica)
+                fault, last = await self._long.follow(file, partial(self._read_in_turn, task, file, replica))
             elif task.job == Job.PROBE and not fault and goes_to_tape(file, store):
-                fault, read = await self._fault_on_tape(file, replica), True
+                fault, last = await self._long.follow(file, partial(self._fault_on_tape, file, replica))
+                read = True
             elif store.tape:
                 fault = fault or _fault_at(await self._locality(file, replica))
             elif not fault and not trust_in(store).asks_its_disks:
@@ -264,7 +270,7 @@ class Verifier:
             if fault and task.job == Job.RECHECK:
                 await self.cuts.found_damaged(file, replica)
             if fault or read:
-                await self._note(file, replica, Verdict.FAULTY if fault else Verdict.READ, fault)
+                await self._note(file, replica, Verdict.FAULTY if fault else Verdict.READ, fault, last.seen_at)
 
     async def _is_served_rightly(self, file: File, replica: Replica) -> bool:
         """One request, where a checksum alone does not show that the disk is there. `looks` judges any failure."""

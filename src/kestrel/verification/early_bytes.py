@@ -18,6 +18,7 @@ from kestrel.storage.driver import Node
 from kestrel.storage.errors import StorageError
 from kestrel.verification.checks import fault_in, fault_of
 from kestrel.verification.last_look import Fate
+from kestrel.verification.long_readings import LongReadings
 from kestrel.verification.md5s import Md5s
 from kestrel.verification.sweeper import delete_unlisted
 
@@ -37,10 +38,10 @@ async def measure(context: Context) -> bool:
     sizes: dict[Unregistered, int | None] = {}
     compared: list[tuple[str, int, bool]] = []
     spent: list[early_paths.Key] = []
-    doom = batched_writes(context.db, spent_writes.doom)
+    doom, readings = batched_writes(context.db, spent_writes.doom), LongReadings(context)
 
     async def has_gone(one: Unregistered, store: Store, file: File) -> bool:
-        if not ((vouched := await _as_spent(context, one, file)) and (expires := await doom(vouched))):
+        if not ((vouched := await _as_spent(context, readings, one, file)) and (expires := await doom(vouched))):
             return False
         return await delete_unlisted(context, store, one.path, file.bytes, expires) is Fate.GONE
 
@@ -76,7 +77,7 @@ async def measure(context: Context) -> bool:
     return len(due) == AT_ONCE
 
 
-async def _as_spent(context: Context, one: Unregistered, file: File) -> Spent | None:
+async def _as_spent(context: Context, readings: LongReadings, one: Unregistered, file: File) -> Spent | None:
     """Of a write with this file's bytes, if it could go now and a listed copy has passed."""
     grid = context.db.grid
     if not late_bytes.may_delete(grid, one.store, file.seen_at):
@@ -92,6 +93,8 @@ async def _as_spent(context: Context, one: Unregistered, file: File) -> Spent | 
         fresh = witness.read_at and grid.timeline.age(witness.read_at, file.seen_at) <= sparing.LATELY
         read = not store.tape and (file.bytes <= grid[READ_DIRECTLY] or not fresh)
         with suppress(StorageError):
-            if not await fault_of(context, file, witness, read=read):
-                return Spent(one, file.id, witness.incarnation)
+            fault, last = await readings.follow(file, partial(fault_of, context, file, witness, read=read))
+            if not fault:
+                proven_at = file.seen_at if read or store.tape else witness.read_at
+                return Spent(one, file.id, witness, proven_at, last.seen_at)
     return None

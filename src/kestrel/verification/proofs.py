@@ -29,6 +29,7 @@ from kestrel.runner.worker import BUSY_REST, looker
 from kestrel.storage.busy import waiting_at_most
 from kestrel.storage.errors import Failure, StorageError
 from kestrel.verification.checks import fault_in, fault_of, size_of, worth_reading
+from kestrel.verification.long_readings import LongReadings
 from kestrel.verification.scratch import Scratches
 from kestrel.verification.tape import Localities
 from kestrel.verification.witnesses import Readings
@@ -50,6 +51,8 @@ class Proofs:
         self._disputed: dict[tuple[int, str], datetime | None] = {}  # By witness and fault: its last reading by then.
         self._locality = Localities(context)
         self.readings = Readings(context)
+        self._long = LongReadings(context)
+        self._times_asked = batched_reads(context.db, probes.times_asked)
         self._scratches = Scratches(context)
         beginning = on_free_files(deletion.begin_readings, lambda wanted: wanted[1].file)
         self._begin_reading = batched_writes(context.db, beginning, IN_WAVES)
@@ -198,6 +201,7 @@ class Proofs:
         here = stores[witness.store].tape or self._is_read_here(file, witness, doomed)
         if not here and (copiable := [one for one in unread if self._can_be_copied(task, file, one)]):
             witness = await self._least_busy(file, copiable, self._scratches.slots)
+            await self._require_no_probe(file, witness)
             pulled = await self._pulled_instead(file, doomed, witness)
             return pulled or await self._read_by_copy(task, file, doomed, witness)
         begins_no_recall = len(unread) == 1 and self.readings.recalls.would_not_ask(witness)
@@ -227,24 +231,32 @@ class Proofs:
         return self._context.readers.serve(store, file.path(witness), file.bytes)
 
     async def _read(self, file: File, doomed: Replica, witness: Replica, how: Reading | None = None) -> Intent | None:
-        store, began = self._context.db.grid.stores[witness.store], time.monotonic()
+        store = self._context.db.grid.stores[witness.store]
+        await self._require_no_probe(file, witness)
         try:
-            if fault := await (how or (self.readings.on_tape if store.tape else self.readings.on_disk))(file, witness):
+            reading = how or (self.readings.on_tape if store.tape else self.readings.on_disk)
+            fault, last = await self._long.follow(file, partial(reading, file, witness))
+            if fault:
                 raise await self._failed(file, witness, fault)
             if store.tape:  # So that one recall serves all of the file's spare copies.
-                await self._record(Observation(file.id, witness, Verdict.READ, began=file.seen_at))
-            later = await self._still_shown(file, witness, began)
+                read = Observation(file.id, witness, Verdict.READ, began=file.seen_at, lasted_until=last.seen_at)
+                await self._record(read)
+            shown = await self._still_shown(file, last, witness)
         except StorageError as error:
             raise await self._unchecked(file, witness, error) from None
-        return Intent(later, doomed, (witness,), read_from=file.seen_at) if later else None
+        return Intent(last, doomed, (witness,), read_from=file.seen_at) if shown else None
 
-    async def _still_shown(self, file: File, witness: Replica, began: float) -> File | None:
-        """A long reading is stale by its end. So the witness must show again, after a new look at the file."""
-        if time.monotonic() - began < dooming.WITNESS_VALIDITY.total_seconds() / 3:
-            return file
-        later = await self._look(file.id)
+    async def _require_no_probe(self, file: File, witness: Replica) -> None:
+        """A reading is dear, and would not count before the verifier has had its look."""
+        if await self._times_asked((file.id, witness.store)):
+            raise Later(dooming.READ_FIRST)
+
+    async def _still_shown(self, file: File, last: File, witness: Replica) -> bool:
+        """A file that is open can be read to its end after it has gone. So after a long reading it must show again."""
+        if last.seen_at - file.seen_at < dooming.WITNESS_VALIDITY / 3:
+            return True
         shown = await self._context.driver.describe(self._context.db.grid.stores[witness.store], file.path(witness))
-        return later if shown and shown.bytes == file.bytes else None
+        return bool(shown and shown.bytes == file.bytes)
 
     def _is_read_here(self, file: File, witness: Replica, doomed: Replica) -> bool:
         """And not by a copy within its store. An upload is to be written there only once, if it is not huge."""
@@ -290,10 +302,11 @@ class Proofs:
             self._context.breakers.doubt(witness.store)
             waited = (file.seen_at - task.since).total_seconds()
             raise Later("Its witness waits for its turn to be read.", delay=min(60, max(0.5, waited / 4)))
-        intent, began = Intent(file, doomed, ()), time.monotonic()
-        scratch = await self._scratches.proof_of(file, witness, lambda one: self._begin_reading((intent, one)))
-        if scratch and (later := await self._still_shown(file, witness, began)):
-            return Intent(later, doomed, (witness,), scratch, read_from=file.seen_at)
+        intent = Intent(file, doomed, ())
+        copying = partial(self._scratches.proof_of, file, witness, lambda one: self._begin_reading((intent, one)))
+        scratch, last = await self._long.follow(file, copying)
+        if scratch and await self._still_shown(file, last, witness):
+            return Intent(last, doomed, (witness,), scratch, read_from=file.seen_at)
         await self._suspect((file.id, witness.store))
         raise Later("Its witness could not be copied, and must be read first.", blamed=witness.store)
 
@@ -314,9 +327,9 @@ class Proofs:
                     await self._context.driver.require_own_mount(source, file.path(witness))
             return await self._begin_reading((Intent(file, doomed, ()), scratch))
 
-        scratch = await scratches.proof_of(file, witness, begin, store.id)
-        if scratch and (later := await self._still_shown(file, witness, began)):
-            return Intent(later, doomed, (witness,), scratch, read_from=file.seen_at)
+        scratch, last = await self._long.follow(file, partial(scratches.proof_of, file, witness, begin, store.id))
+        if scratch and await self._still_shown(file, last, witness):
+            return Intent(last, doomed, (witness,), scratch, read_from=file.seen_at)
         self._pulls_rest_until[source.id, store.id] = time.monotonic() + PASSED_OVER
         return None
 

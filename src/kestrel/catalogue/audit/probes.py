@@ -100,6 +100,14 @@ async def unanswered(tx: Tx, pairs: Iterable[tuple[int, int]]) -> dict[int, set[
     return found
 
 
+async def last_reported(tx: Tx, ids: Collection[int]) -> dict[int, dict[int, datetime]]:
+    """By file and store."""
+    found: dict[int, dict[int, datetime]] = defaultdict(dict)
+    for file, store, moment in await tx.rows(SQL.last_reported, list(ids)) if ids else ():
+        found[file][store] = moment
+    return found
+
+
 async def dismiss(tx: Tx, looks: list[tuple[int, int, int]]) -> list[bool]:
     """Each is a file, a store, and `times_asked` from before the look. False if another look is needed."""
     rows = await tx.for_all(SQL.dismiss, sorted(looks))

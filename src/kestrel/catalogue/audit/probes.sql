@@ -33,6 +33,9 @@ FROM unnest($1::bigint[], $2::int[]) each (file, store);
 SELECT p.file, p.store FROM unnest($1::bigint[], $2::int[]) each (file, store),
     LATERAL (SELECT file, store FROM probes WHERE (store, file) = (each.store, each.file) LIMIT 1) p;
 
+-- name: last_reported
+SELECT file, store, last_at FROM suspicions WHERE file = ANY($1::bigint[]);
+
 -- name: dismiss
 DELETE FROM probes p USING unnest($1::bigint[], $2::int[], $3::int[]) old (file, store, asked)
 WHERE (p.store, p.file, p.asked) = (old.store, old.file, old.asked) AND p.store = ANY($2) AND p.file = ANY($1)

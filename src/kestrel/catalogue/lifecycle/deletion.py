@@ -1,11 +1,13 @@
 """The decision to delete a replica. It is committed and fenced before any DELETE is sent."""
 
+from datetime import datetime
+
 from kestrel.catalogue.audit import probes
 from kestrel.catalogue.copies import files
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.erasure import orders
 from kestrel.catalogue.grid import hearing
-from kestrel.catalogue.lifecycle import replicas, reports, temporary
+from kestrel.catalogue.lifecycle import replicas, temporary
 from kestrel.catalogue.lifecycle.replicas import Scratch
 from kestrel.catalogue.policy import former_locks, pending
 from kestrel.catalogue.queues import tasks
@@ -48,6 +50,13 @@ async def sources_instead(tx: Tx, file: File, stop: int) -> frozenset[int]:
     return tx.grid.possible_sources(None).intersection(*(stores for stores in allowed if stop in stores))
 
 
+async def doubts(
+    tx: Tx, witnesses: list[tuple[int, int]]
+) -> tuple[dict[int, dict[int, datetime]], dict[int, set[int]]]:
+    """For files and stores: `Wants.reported` and `Wants.doubted`, by file."""
+    return await probes.last_reported(tx, {file for file, _ in witnesses}), await probes.unanswered(tx, witnesses)
+
+
 async def _doom(tx: Tx, held: files.Held, intents: list[Intent]) -> list[Warrant | Later | None]:
     if tx.grid[DELETION_PAUSED]:
         return [Later("Deletion is paused.", delay=5)] * len(intents)
@@ -64,9 +73,8 @@ async def _doom(tx: Tx, held: files.Held, intents: list[Intent]) -> list[Warrant
     unmet = {id_: waiting[id_] | stuck[id_] for id_ in waiting}
     leaving = await former_locks.still_needed(tx, unmet) if any(back for *_, back in rules) else {}
     kept = await orders.kept_for_undo(tx, ((held[i.file.id], i.replica.store) for i in intents if i.file.id in held))
+    reported, doubted = await doubts(tx, [(i.file.id, one.store) for i in intents for one in i.witnesses])
     earlier = [intent for intent in intents if intent.earlier]
-    reported = await reports.last_reported(tx, {intent.file.id for intent in earlier})
-    doubted = await probes.unanswered(tx, ((i.file.id, one.store) for i in earlier for one in i.witnesses))
     read = ((i.file.id, i.replica.store, one.read_at) for i in earlier for one in i.witnesses if one.read_at)
     queued = await tasks.deletions_since(tx, read)
     wanted = {*awaited, *kept, *leaving, *reported, *doubted, *queued}

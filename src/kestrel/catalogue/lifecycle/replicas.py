@@ -41,6 +41,7 @@ class Observation(NamedTuple):
     unlisted: bool = False  # Of a deletion: the path was a leftover.
     began: datetime | None = None  # Of a reading: the `seen_at` of a look before it. Without that it proves nothing.
     scratch: bool = False  # Of a deletion: the path was made only to read a witness.
+    lasted_until: datetime | None = None  # Of a reading: when it was last seen to be under way.
 
 
 class Scratch(NamedTuple):
@@ -56,7 +57,7 @@ async def record(tx: Tx, observations: list[Observation]) -> list[bool]:
     applied = []
     condemned = []
     async with files.hold(tx, (observation.file for observation in observations)) as held:
-        for observation in observations:
+        for observation in await _dated_before_reports(tx, observations):
             file = held.get(observation.file)
             replica = file.still(observation.replica) if file else None
             if file and replica and replica.state is ReplicaState.UPLOADING:  # Its store is dead.
@@ -73,6 +74,18 @@ async def record(tx: Tx, observations: list[Observation]) -> list[bool]:
     await losses.note(tx, condemned)
     await rules.end_on(tx, abandoned, "rule.abandoned")
     return applied
+
+
+async def _dated_before_reports(tx: Tx, observations: list[Observation]) -> list[Observation]:
+    """A long reading is dated later than its beginning, and must not thereby pass a report that came meanwhile."""
+    long = {one.file for one in observations if one.began and one.lasted_until and one.lasted_until > one.began}
+    reported = await probes.last_reported(tx, long)
+
+    def is_overtaken(one: Observation) -> bool:
+        at = reported.get(one.file, {}).get(one.replica.store)
+        return bool(at and one.began and at >= one.began)
+
+    return [one._replace(lasted_until=one.began) if is_overtaken(one) else one for one in observations]
 
 
 def _apply(tx: Tx, file: File, replica: Replica, observation: Observation) -> str | None:
@@ -114,7 +127,7 @@ def _apply(tx: Tx, file: File, replica: Replica, observation: Observation) -> st
             transitions.condemn(file, replica)
             return "replica.bad"
         if verdict is Verdict.READ:
-            transitions.note_reading(file, replica, store, observation.began)
+            transitions.note_reading(file, replica, store, observation.began, observation.lasted_until)
         return None
     if verdict is Verdict.FAULTY:
         if transitions.lose_if_verified(file, replica):

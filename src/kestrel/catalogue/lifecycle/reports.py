@@ -112,14 +112,6 @@ async def suspect(tx: Tx, reports: list[Report]) -> list[KestrelError | None]:
     return _refusals(outcomes)
 
 
-async def last_reported(tx: Tx, ids: Collection[int]) -> dict[int, dict[int, datetime]]:
-    """By file and store."""
-    found: dict[int, dict[int, datetime]] = defaultdict(dict)
-    for file, store, moment in await tx.rows(SQL.last_reported, list(ids)) if ids else ():
-        found[file][store] = moment
-    return found
-
-
 async def suspicions(
     db: Database, since: WallTime, least: int, stores: Collection[int]
 ) -> list[tuple[str, str, int, int, datetime]]:

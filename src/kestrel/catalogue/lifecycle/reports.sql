@@ -16,9 +16,6 @@ DELETE FROM suspicions WHERE (file, store) IN (
     SELECT file, store FROM suspicions WHERE last_at < catalogue_now() - $1::interval ORDER BY last_at LIMIT $2
     FOR UPDATE SKIP LOCKED);
 
--- name: last_reported
-SELECT file, store, last_at FROM suspicions WHERE file = ANY($1::bigint[]);
-
 -- name: suspicions
 SELECT d.scope, d.name, s.store, s.reports, s.first_at, s.last_at FROM suspicions s CROSS JOIN live_did(s.file) d
 WHERE s.last_at >= $1 AND s.reports >= $2 AND s.store = ANY($3::int[]) ORDER BY s.last_at DESC LIMIT $4;

@@ -4,7 +4,7 @@ from collections.abc import Container, Iterable, Mapping, Sequence
 from datetime import datetime, timedelta
 from typing import NamedTuple
 
-from kestrel.decisions.deletion.sparing import can_be_asked, is_needed_source, needs_witness, spare, would_meet
+from kestrel.decisions.deletion.sparing import can_be_asked, is_needed_source, needs_witness, spare, was_good, would_meet
 from kestrel.decisions.files.transitions import note_reading
 from kestrel.model.files import GAVE_WAY, File, Replica, ReplicaState
 from kestrel.model.grid import Grid
@@ -36,7 +36,7 @@ class Outdated(Later):
 
 
 class Intent(NamedTuple):
-    file: File  # As it was seen before the witnesses were checked.
+    file: File  # As it was seen before the witnesses were checked, or last seen while a long reading was under way.
     replica: Replica
     witnesses: tuple[Replica, ...]  # Those that passed. The deletion rests on them all.
     scratch: Replica | None = None  # A copy that was made to read the one witness, and is to go as well.
@@ -79,10 +79,11 @@ def doom(
         outcome = None
         if file := files.get(intent.file.id):
             outcome = _decide(grid, file, intent, wants[file.id], witnessing)
-            if intent.read_from and (read := file.still(intent.witnesses[0])):  # The scrubber can pass it over.
-                note_reading(file, read, grid.stores[read.store], intent.read_from)
+            read = file.still(intent.witnesses[0]) if intent.read_from else None
+            if read and not is_in_doubt(read.store, intent.read_from, wants[file.id]):  # The scrubber can pass it over.
+                note_reading(file, read, grid.stores[read.store], intent.read_from, intent.file.seen_at)
             if intent.scratch:
-                scratch = _end_reading(grid, file, intent, intent.scratch, isinstance(outcome, Warrant))
+                scratch = _end_reading(grid, file, intent.scratch, isinstance(outcome, Warrant))
                 outcome = outcome._replace(scratch=scratch) if isinstance(outcome, Warrant) else outcome
         outcomes.append(outcome)
     return outcomes
@@ -96,10 +97,8 @@ def kept_for_undo(until: datetime, now: datetime) -> Kept:
     return Kept(FOR_UNDO, delay=min((until - now).total_seconds(), LONGEST_RETRY))
 
 
-def _end_reading(grid: Grid, file: File, intent: Intent, scratch: Replica, vouched: bool) -> Replica | None:
+def _end_reading(grid: Grid, file: File, scratch: Replica, vouched: bool) -> Replica | None:
     """Dooms the scratch copy if its original has `vouched` for a deletion. Otherwise it is queued like any leftover."""
-    if read := file.still(intent.witnesses[0]):
-        note_reading(file, read, grid.stores[read.store], intent.read_from or intent.file.seen_at)
     if not (found := file.still(scratch)):
         return None
     if vouched and grid.stores[found.store].open_for_deletion(file.seen_at):
@@ -108,9 +107,14 @@ def _end_reading(grid: Grid, file: File, intent: Intent, scratch: Replica, vouch
     return None
 
 
-def _reported_since_read(witness: Replica, wants: Wants) -> bool:
-    reported = wants.reported.get(witness.store)
-    return witness.store in wants.doubted or bool(reported and witness.read_at and reported >= witness.read_at)
+def is_in_doubt(store: int, proven_at: datetime | None, wants: Wants) -> bool:
+    """Invariant: no proof of a witness counts beside a probe that is pending, or a report from after its beginning."""
+    reported = wants.reported.get(store)
+    return store in wants.doubted or bool(reported and (not proven_at or reported >= proven_at))
+
+
+def _proven_at(intent: Intent, witness: Replica) -> datetime | None:
+    return witness.read_at if intent.earlier else intent.read_from or intent.file.seen_at
 
 
 def _decide(
@@ -151,7 +155,8 @@ def _decide(
             return Outdated(queued_at)
         if intent.on_recall and (replica.incarnation, intent.witnesses[0].incarnation) not in wants.recalled:
             return Unvouched("The recall that made it no longer counts.", delay=0.2)
-        if intent.earlier and any(_reported_since_read(one, wants) for one in intent.witnesses):
+        at_stake = intent.earlier or intent.read_from or was_good(file, replica)
+        if at_stake and any(is_in_doubt(one.store, _proven_at(intent, one), wants) for one in intent.witnesses):
             return Later(REPORTED, delay=5)  # Until the report's probe has read it, or the reading is too old.
         witnessing.update((file.id, witness.incarnation) for witness in intent.witnesses)
     doomed = file.change(replica, state=ReplicaState.DELETING)

@@ -113,14 +113,17 @@ def was_read(replica: Replica, store: Store) -> bool:
     return had_settled(replica, store, replica.read_at)
 
 
-def note_reading(file: File, replica: Replica, store: Store, began: datetime | None) -> None:
+def note_reading(
+    file: File, replica: Replica, store: Store, began: datetime | None, lasted_until: datetime | None = None
+) -> None:
     """For a listed replica whose bytes were found sound by a reading that `began` then, or later.
 
     Invariant: however late this is recorded, the reading passes neither for a settled one nor for a recent one.
-    It is dated by its beginning, so that none from before a deletion counts for it. Only a long one is dated later.
+    It is dated by its beginning, so that none from before a deletion counts for it. Only a long one is dated later:
+    by when it was last seen under way, if it was watched, and else by its size.
     """
     if began:
-        latest = began + SLOW_START + time_to_write(file)
+        latest = lasted_until or began + SLOW_START + time_to_write(file)
         dated = max(began, min(file.seen_at, latest) - LONG_READING) if had_settled(replica, store, began) else began
         file.change(replica, read_at=max(dated, replica.read_at or dated))
 
