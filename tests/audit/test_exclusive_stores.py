@@ -7,6 +7,7 @@ from contextlib import suppress
 
 import pytest
 
+from kestrel.catalogue.admin.rebalancing import choosing
 from kestrel.catalogue.audit import dark
 from kestrel.catalogue.grid import stores
 from kestrel.catalogue.lifecycle import reports
@@ -16,6 +17,7 @@ from kestrel.model.errors import UnsupportedOperation
 from kestrel.model.grid_file import StoreEntry
 from kestrel.model.names import is_own_path, moved_to, new_path, sealed
 from kestrel.model.stores import Store, StoreKind
+from kestrel.storage.errors import Failure, StorageError
 from tests.support.rig import did, eventually
 from tests.support.trust import Doubts
 
@@ -138,6 +140,20 @@ async def test_a_dark_file_that_stays_can_still_be_registered(rig, audit):
     assert (await rig.file("f")).available
 
 
+async def test_a_rebalance_counts_on_no_bytes_that_would_stay(rig, audit):
+    await Doubts(rig).change("A", exclusive=False)
+    rig.sites["A"].plant("calib/f", DATA)
+    await audit.register("f", "A", "calib/f", DATA)
+    await rig.create("set")
+    await rig.attach("set", "f")
+    await rig.add_rule("set", "A|B")
+    await rig.evaluate()
+    with pytest.raises(UnsupportedOperation, match="not marked exclusive"):
+        await choosing.choose(rig.db, rig.store("A"), 1, "B")
+    await Doubts(rig).change("A", exclusive=True)
+    assert await choosing.choose(rig.db, rig.store("A"), 1, "B")
+
+
 async def unlisted_at_a(rig, audit):
     await Doubts(rig).change("A", exclusive=False)
     rig.sites["A"].plant("calib/f", DATA)
@@ -149,17 +165,53 @@ async def unlisted_at_a(rig, audit):
     assert [replica.store for replica in (await rig.file("f")).replicas] == [rig.store("B").id]
 
 
-@pytest.mark.xfail(raises=UnsupportedOperation, strict=True, reason="unlisted-path-cannot-be-registered-again")
 async def test_a_copy_that_was_only_unlisted_can_be_registered_again(rig, audit):
     await unlisted_at_a(rig, audit)
-    assert await audit.register("f", "A", "calib/f", DATA)
+    await audit.register("f", "A", "calib/f", DATA)
+    assert len((await rig.file("f")).available) == 2 and not await rig.breaches()
 
 
-async def test_a_lost_file_comes_back_from_a_copy_that_was_only_unlisted(rig, audit):
+async def test_a_path_for_which_a_delete_may_have_been_sent_stays_spent(rig, audit, monkeypatch):
+    async def unanswered(store, *_):
+        raise StorageError("It did not answer.", store=store.id, kind=Failure.TIMEOUT)
+
+    monkeypatch.setattr(rig.context.driver, "delete", unanswered)
+    rig.sites["A"].plant("calib/f", DATA)
+    await audit.register("f", "A", "calib/f", DATA)
+    file = await Doubts(rig).leave_spare("f", "B", "C", DATA)
+    with pytest.raises(StorageError):
+        await reap(rig, "f", "A")
+    await Doubts(rig).change("A", exclusive=False)
+    await reaper.Reaper(rig.context).reap(Doubts(rig).task("reap", "A", file), file.id)
+    with pytest.raises(UnsupportedOperation, match="handed to deletion"):
+        await audit.register("f", "A", "calib/f", DATA)
+
+
+@pytest.mark.parametrize("folder", ["userlogs/v1.2", "userlogs/0", "t/v1.2"])
+async def test_a_sites_path_that_has_the_form_of_kestrels_stays(rig, audit, folder):
+    await Doubts(rig).change("A", exclusive=False)
+    adopted, stray = (f"{folder}/job.{number}-1799609386123456" for number in (42, 43))
+    kept = [rig.sites["A"].plant(adopted, DATA), rig.sites["A"].plant(stray, b"other")]
+    ours = rig.sites["A"].plant(new_path("t", "lost", 999, sealed(1 << 30, 1, zlib.adler32(b"x"))), b"x")
+    await audit.register("f", "A", adopted, DATA)
+    await rig.upload("f", "B", DATA)
+    await rig.add_rule("f", "B")
+    await rig.evaluate()
+    await reap(rig, "f", "A")
+    await audit.twice("A")
+    if not folder.startswith("t/"):  # In a scope's folder, an approval takes it for a write that was cut short.
+        await approve(rig, audit, "A")
+    assert all(path.exists() for path in kept) and not ours.exists()
+    await audit.register("f", "A", adopted, DATA)
+
+
+@pytest.mark.parametrize("can_write", [True, False])
+async def test_a_lost_file_comes_back_from_a_copy_that_was_only_unlisted(rig, audit, can_write):
     async def back():
         return (await rig.file("f")).verified(rig.store("B").id)
 
     await unlisted_at_a(rig, audit)
+    await Doubts(rig).change("A", can_write=can_write)
     rig.on_disk("f")["B"].unlink()
     await audit.age_replicas()
     await audit.submit("B")

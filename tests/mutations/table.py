@@ -1999,9 +1999,21 @@ MUTATIONS = {
     ),
     "foreign-path-stays": Mutation(
         "decisions/stores/store_kinds.py",
-        "if store.exclusive or is_own_path(path):",
-        "if True:",
+        "if store.exclusive or is_named_for(",
+        "if True or is_named_for(",
         "audit/test_exclusive_stores.py::test_a_hostile_site_loses_no_bytes_and_every_listed_replica_can_be_read",
+    ),
+    "form-alone-is-no-proof": Mutation(
+        "decisions/stores/store_kinds.py",
+        "(approved and is_own_path(path))",
+        "is_own_path(path)",
+        "audit/test_exclusive_stores.py::test_a_sites_path_that_has_the_form_of_kestrels_stays",
+    ),
+    "unfinished-deletion-keeps-its-path-spent": Mutation(
+        "catalogue/copies/files.py",
+        "if one.state is not ReplicaState.DELETING and (before",
+        "if (before",
+        "audit/test_exclusive_stores.py::test_a_path_for_which_a_delete_may_have_been_sent_stays_spent",
     ),
     "link-needs-the-mark": Mutation(
         "decisions/stores/store_kinds.py",

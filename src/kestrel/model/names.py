@@ -180,6 +180,13 @@ def is_own_path(path: str) -> bool:
     return folder == f"{ids[0] >> 12:x}" or bool(_NAMED_FOLDER.fullmatch(folder))
 
 
+def is_named_for(path: str, size: int, adler32: int | None) -> bool:
+    """Whether Kestrel named it for these bytes, or for a client. A site's path may have the form by chance."""
+    if not is_own_path(path) or not (own := own_name(path)):
+        return False
+    return is_clients_path(path) or (adler32 is not None and sealed(own.incarnation, size, adler32) == own.incarnation)
+
+
 def incarnation_of(path: str) -> tuple[int, int] | None:
     """The file id and incarnation in a path that `replica_path` made."""
     return own[:2] if (own := own_name(path)) else None

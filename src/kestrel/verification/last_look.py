@@ -155,7 +155,9 @@ class LastLook:
         return await self._shared(doomed, listed), adler32
 
     def _why_kept(self, doomed: Doomed) -> str | None:
-        return why_kept(self._context.db.grid.stores[doomed.store], doomed.path)
+        """The commit has asked that too. But a store may lose its mark before an unfinished deletion is repeated."""
+        store = self._context.db.grid.stores[doomed.store]
+        return why_kept(store, doomed.path, doomed.bytes, doomed.adler32, approved=doomed.approved)
 
     async def _as_written(self, doomed: Doomed) -> Doomed:
         """A client may have put any bytes at its path, and a link to them would be registered with that content."""

@@ -88,6 +88,7 @@ async def decide(tx: Tx, store: int, sightings: list[Sighting]) -> Warrant:
     found = likeliest(await side_by_side(originals(cell, present) for cell in cells))
     dumped = await dark.dump_dates(tx, unchanged)
     unsure = await dark.unsure_before(tx, store)
+    scopes = set(await tx.column(SQL.scopes_among, list({_scope_of(one) for one in present if one.file.approved_at})))
     changes: list[Change] = []
     claiming: list[Sighting] = []
     for one in sightings:
@@ -97,7 +98,7 @@ async def decide(tx: Tx, store: int, sightings: list[Sighting]) -> Warrant:
             change := _if_another(one, dumped.get(one.file.first_dump), now, tx.grid)
         ):
             changes.append(change)
-        elif doubt := one.doubt or _why_unclaimed(one, found.get(one.file.path), tx.grid.stores[store]):
+        elif doubt := one.doubt or _why_unclaimed(one, found.get(one.file.path), tx.grid.stores[store], scopes):
             changes.append(Change(one.file, DarkState.HELD, note=doubt))
         else:
             claiming.append(one)
@@ -107,9 +108,16 @@ async def decide(tx: Tx, store: int, sightings: list[Sighting]) -> Warrant:
     return Warrant(deleting, tx.grid.timeline.to_wall(now) + tx.grid[DELETE_TOKEN_LIFE])
 
 
-def _why_unclaimed(one: Sighting, original: Original | None, store: Store) -> str | None:
+def _scope_of(one: Sighting) -> str:
+    return one.file.path.partition("/")[0]
+
+
+def _why_unclaimed(one: Sighting, original: Original | None, store: Store, scopes: set[str]) -> str | None:
     """What cannot be deleted stays free to be registered. A lost file's copy is claimed, so as to be rescued."""
-    return None if original and original.lost else why_kept(store, one.file.path)
+    if original and original.lost:
+        return None
+    approved = bool(one.file.approved_at) and _scope_of(one) in scopes
+    return why_kept(store, one.file.path, one.bytes or 0, one.adler32, approved=approved)
 
 
 def _short_of_a_claim(

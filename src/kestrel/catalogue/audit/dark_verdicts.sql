@@ -20,3 +20,6 @@ LATERAL (
                 LIMIT 10)) AS ids OFFSET 0) candidates, dids_of(ids) f
         WHERE f.state::text = 'registered' AND f.bytes = d.bytes AND f.adler32 = coalesce(d.adler32, f.adler32)
     ORDER BY lost DESC, signs DESC LIMIT 1) f;
+
+-- name: scopes_among
+SELECT name FROM scopes WHERE name = ANY($1::text[]);

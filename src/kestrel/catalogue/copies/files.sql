@@ -25,7 +25,7 @@ DELETE FROM write_offs WHERE file = ANY($1::bigint[]);
 UPDATE write_offs w SET wanted = new.wanted FROM unnest($1::bigint[], $2::boolean[]) new (file, wanted) WHERE w.file = new.file;
 
 -- name: free_paths
--- A drain has forgotten them, and none was handed to deletion. The site may yet put the bytes back.
+-- They are unlisted, and none was handed to deletion. So each may be registered again.
 SELECT drop_claims(ARRAY(SELECT md5(unnest($3::text[]))::uuid), $2::int[], $1::bigint[]);
 
 -- name: note_returned

@@ -35,6 +35,7 @@ class Doomed(NamedTuple):
     listed_at: datetime | None = None  # When that became available, if that was as soon as it was written.
     just_made: bool = False  # A scratch copy, in the hands of its maker.
     most: int | None = None  # To look at, if not `MOST`.
+    approved: bool = False  # A dark file that the audit has handed to deletion.
 
 
 def doomed(file: File, replica: Replica, store: Store) -> Doomed:

@@ -13,6 +13,7 @@ from kestrel.catalogue.policy import former_locks, pending
 from kestrel.catalogue.queues import tasks
 from kestrel.decisions.deletion.dooming import Intent, Unvouched, Wants, Warrant, changed, doom
 from kestrel.decisions.deletion.sparing import stuck_rules, waiting_rules
+from kestrel.model.events import Event
 from kestrel.model.files import File, Replica
 from kestrel.model.rules import Clause
 from kestrel.model.settings import DELETION_PAUSED
@@ -26,7 +27,16 @@ _UNWANTED = Wants()
 
 async def commit(tx: Tx, intents: list[Intent]) -> list[Warrant | Later | None]:
     async with files.hold(tx, (intent.file.id for intent in intents)) as held:
-        return await _doom(tx, held, intents)
+        outcomes = await _doom(tx, held, intents)
+    for intent, outcome in zip(intents, outcomes, strict=True):
+        if isinstance(outcome, Warrant) and outcome.kept:
+            why = left_to_audit(intent.file, outcome.replica, outcome.kept)
+            tx.events.append(Event("replica.forgotten", intent.file.id, store=outcome.replica.store, detail=why))
+    return outcomes
+
+
+def left_to_audit(file: File, replica: Replica, reason: str) -> str:
+    return f"{file.path(replica)} is left to the audit: {reason}"
 
 
 async def begin_readings(tx: Tx, wanted: list[tuple[Intent, Scratch]]) -> list[Replica | Later | None]:

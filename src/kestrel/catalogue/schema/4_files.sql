@@ -112,8 +112,8 @@ CREATE TABLE unregistered_elsewhere (
 );
 
 -- Paths that Kestrel did not write. Registering one and cleaning it up both insert its row, so only one of them wins.
--- A row stays once its replica has gone, since the path was handed to deletion and cannot be registered. The exception
--- is what a drain forgets of a written-off file. It lacks the packed claims: see `4_paths.sql`.
+-- A row stays once its replica has gone, if the path was handed to deletion, so that it cannot be registered.
+-- It lacks the packed claims: see `4_paths.sql`.
 CREATE TABLE claimed_paths (
     key        uuid NOT NULL,  -- The MD5 of the path.
     file       bigint,

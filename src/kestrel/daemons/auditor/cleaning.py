@@ -14,6 +14,7 @@ from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.grid import stores
 from kestrel.model.audit import DarkState
 from kestrel.model.errors import UnsupportedOperation
+from kestrel.model.names import is_own_path
 from kestrel.model.settings import DELETION_PAUSED
 from kestrel.model.stores import Store
 from kestrel.runner.context import Context
@@ -116,7 +117,9 @@ class Cleaner:
 
     async def _weigh(self, sighting: Sighting, may_be_a_copy: bool) -> Sighting:
         """What is in doubt is held before its path is claimed, so that it can still be registered."""
-        sighting = await self._sum(sighting) if may_be_a_copy else sighting
+        file = sighting.file
+        may_be_ours = file.state is not DarkState.SIGHTED and not self._store.exclusive and is_own_path(file.path)
+        sighting = await self._sum(sighting) if may_be_a_copy or may_be_ours else sighting
         if sighting.bytes is None or sighting.file.state is DarkState.SIGHTED:
             return sighting
         doubt, adler32 = await self._last_look.shared(self._doomed(sighting))
@@ -131,7 +134,7 @@ class Cleaner:
         return sighting._replace(bytes=facts.bytes, adler32=facts.adler32) if facts else Sighting(sighting.file)
 
     async def _delete(self, one: Sighting, expires: float) -> Change:
-        judged = Judged(self._doomed(one), ours=False, seen=Node(one.bytes, one.modified))
+        judged = Judged(self._doomed(one)._replace(approved=True), ours=False, seen=Node(one.bytes, one.modified))
         try:
             fate, why = await self._last_look.delete(judged, expires)
         except StorageError as error:

@@ -6,6 +6,7 @@ from typing import NamedTuple
 
 from kestrel.decisions.deletion.sparing import can_be_asked, is_needed_source, needs_witness, spare, was_good, would_meet
 from kestrel.decisions.files.transitions import note_reading
+from kestrel.decisions.stores.store_kinds import why_kept
 from kestrel.model.files import GAVE_WAY, File, Replica, ReplicaState
 from kestrel.model.grid import Grid
 from kestrel.model.rules import Clause
@@ -49,6 +50,7 @@ class Warrant(NamedTuple):
     replica: Replica
     expires: WallTime  # The end of the delete token's life.
     scratch: Replica | None = None
+    kept: str | None = None  # Why the replica has only been unlisted. No DELETE may then be sent for it.
 
 
 class Wants(NamedTuple):
@@ -159,5 +161,9 @@ def _decide(
         if at_stake and any(is_in_doubt(one.store, _proven_at(intent, one), wants) for one in intent.witnesses):
             return Later(REPORTED, delay=5)  # Until the report's probe has read it, or the reading is too old.
         witnessing.update((file.id, witness.incarnation) for witness in intent.witnesses)
-    doomed = file.change(replica, state=ReplicaState.DELETING)
-    return Warrant(doomed, grid.timeline.to_wall(file.seen_at) + grid[DELETE_TOKEN_LIFE])
+    expires = grid.timeline.to_wall(file.seen_at) + grid[DELETE_TOKEN_LIFE]
+    unspent = file.was_adopted(replica) and replica.state is not ReplicaState.DELETING
+    if unspent and (kept := why_kept(store, file.path(replica), file.bytes, file.adler32)):
+        file.forget(replica)
+        return Warrant(replica, expires, kept=kept)
+    return Warrant(file.change(replica, state=ReplicaState.DELETING), expires)

@@ -25,6 +25,7 @@ class Stays(StrEnum):
     UNMET = "a rule is not OK"
     FILE_BY_FILE = "a rule places single files"
     ENTANGLED = "files are shared with too many other datasets"
+    ADOPTED = "files were adopted, and their bytes would stay since the store is not marked exclusive"
     DRAINING = "a drain is moving another copy"
     NO_STORE = "the rules allow no other store of that type that lacks a copy"
     NO_ROOM = "the other stores are full or out of service"

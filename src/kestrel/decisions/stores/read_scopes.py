@@ -1,7 +1,7 @@
 """What a token for many files opens. It must fit in a header, so past a few dozen files it names their folders."""
 
 from kestrel.model.errors import UnsupportedOperation
-from kestrel.model.names import is_own_path
+from kestrel.model.names import is_named_for
 from kestrel.model.stores import Store
 
 ROOM = 2500  # Characters of scopes. As a token that is about 4 kB, half of the usual limit of a header.
@@ -26,8 +26,8 @@ class ReadScopes:
     def exact(self) -> bool:
         return self._depth is None
 
-    def add(self, path: str) -> None:
-        self._shared_folder |= not (self._store.exclusive or is_own_path(path))
+    def add(self, path: str, size: int, adler32: int) -> None:
+        self._shared_folder |= not (self._store.exclusive or is_named_for(path, size, adler32))
         before = len(self.paths)
         self.paths.add(self._cut(path))
         while len(self.paths) > before and not _fits(self.paths, self._root):

@@ -5,7 +5,7 @@ from datetime import timedelta
 from typing import NamedTuple
 
 from kestrel.model.files import Replica
-from kestrel.model.names import is_own_path
+from kestrel.model.names import is_named_for, is_own_path
 from kestrel.model.stores import Store, StoreKind
 
 
@@ -80,9 +80,12 @@ def may_hold(outer: Store, inner: Store) -> bool:
     return not outer.exclusive and outer.tape == inner.tape and may_share_a_site(outer, inner)
 
 
-def why_kept(store: Store, path: str) -> str | None:
-    """Why a path that Kestrel has no record of making must stay. Its site may write there at any moment."""
-    if store.exclusive or is_own_path(path):
+def why_kept(store: Store, path: str, size: int, adler32: int | None, *, approved: bool = False) -> str | None:
+    """Why a path that Kestrel has no record of making must stay. Its site may write there at any moment.
+
+    The bytes of a write that was cut short do not fit its name, so there the form counts once it is `approved`.
+    """
+    if store.exclusive or is_named_for(path, size, adler32) or (approved and is_own_path(path)):
         return None
     return f"Kestrel did not name it, and {store.name} is not marked exclusive"
 

@@ -44,7 +44,7 @@ async def make_read_token(call: Call, body: Reading) -> ReadToken:
             if chosen and not can_be_lent(store, chosen[0].path):
                 raise UnsupportedOperation(f"No token can name the path of {file.scope}:{file.name} at {store.name}.")
             if chosen:
-                scopes.add(chosen[0].path)
+                scopes.add(chosen[0].path, file.bytes, file.adler32)
             files, missing = files + bool(chosen), missing + (not chosen)
     if not files:
         raise ReplicaNotFound(f"{store.name} has none of these files, or cannot be read now.")

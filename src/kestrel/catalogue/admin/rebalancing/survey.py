@@ -38,6 +38,7 @@ class Lot(NamedTuple):
     datasets: frozenset[int]
     holders: frozenset[int]
     there: bool  # They have copies at the store, from before the rebalance if one has begun.
+    adopted: bool  # Those lie at paths of the site's, which Kestrel may not delete there.
 
 
 class Size(NamedTuple):
@@ -111,18 +112,18 @@ class Survey:
         return {lot: size for dataset in datasets for lot, size in self._lots[dataset].items()}
 
     async def _count(self, datasets: list[int], db: Database) -> None:
-        after, more = [0, 0], True
+        after, more, shared = [0, 0], True, not self._store.exclusive
         date = self._began and self._db.grid.timeline.to_wall(self._began)  # Each cell's clock has its own gaps.
 
         async def page(tx: Tx) -> list[asyncpg.Record]:
             began = date and tx.grid.timeline.from_wall(date)
-            return await tx.rows(SQL.lots, datasets, self._store.id, *after, FILES_A_READ, began)
+            return await tx.rows(SQL.lots, datasets, self._store.id, *after, FILES_A_READ, began, shared)
 
         while more:
             rows = await db.read(page)
-            for dataset, locks, members_of, holders, there, files, size, last in rows:
+            for dataset, locks, members_of, holders, there, adopted, files, size, last in rows:
                 alike = packing.unpack_locks(locks), packing.unpack_ids(members_of), frozenset(holders)
-                lot, own = Lot(db.grid.cell, *alike, there), self._lots[dataset]
+                lot, own = Lot(db.grid.cell, *alike, there, adopted), self._lots[dataset]
                 own[lot], after[:] = own.get(lot, Size()).plus(files, size), max(after, [dataset, last])
             more = sum(row["files"] for row in rows) == FILES_A_READ
 
@@ -148,6 +149,8 @@ class Survey:
         lots, reached, newest = dict[Lot, Size](), {did}, {did}
         while newest:
             lots |= (found := await self.read_ahead(newest))
+            if any(lot.adopted for lot in found):
+                return Stays.ADOPTED
             for id_, datasets in {(id_, lot.datasets) for lot in found for id_ in self._keepers(lot)}:
                 if isinstance(own := self._choices(id_, datasets), Stays):
                     return own
