@@ -165,7 +165,8 @@ async def test_a_sync_that_overtakes_its_truncation_does_not_count(driver, issue
         path = await written(driver, store := standins["X"].store)
         with pytest.raises(Spoilt, match="out of turn"):
             await driver.sync(store, path, len(DATA), yes())
-        assert await driver.sync(store, path := await written(driver, store), len(DATA), yes())
+        path = await written(driver, store)
+        assert await driver.sync(store, path, len(DATA), yes())
         assert SYNCED in os.listxattr(standins["X"].root / path)
         driver._syncs._one_by_one.clear()
         assert (await driver.abilities(as_xrootd(standins["X"]).store)).syncs_on_request

@@ -696,8 +696,8 @@ MUTATIONS = {
     ),
     "source-goes-without-a-witness": Mutation(
         "verification/early_bytes.py",
-        "not await fault_of(context, file, witness, read=read)",
-        "True",
+        "if not fault:",
+        "if True:",
         OF_SOURCES + "a_source_stays_while_its_copy_is_in_doubt",
     ),
     "source-goes-on-a-cached-checksum": Mutation(
@@ -708,7 +708,7 @@ MUTATIONS = {
     ),
     "source-goes-on-an-unlisted-witness": Mutation(
         "catalogue/lifecycle/spent_writes.py",
-        "(file, witness) in listed",
+        "held[file].still(witness)",
         "True",
         OF_SOURCES + "a_source_stays_if_a_doubt_arises_while_its_witness_is_checked",
     ),

@@ -4,7 +4,14 @@ from collections.abc import Container, Iterable, Mapping, Sequence
 from datetime import datetime, timedelta
 from typing import NamedTuple
 
-from kestrel.decisions.deletion.sparing import can_be_asked, is_needed_source, needs_witness, spare, was_good, would_meet
+from kestrel.decisions.deletion.sparing import (
+    can_be_asked,
+    is_needed_source,
+    needs_witness,
+    spare,
+    was_good,
+    would_meet,
+)
 from kestrel.decisions.files.transitions import note_reading
 from kestrel.decisions.stores.store_kinds import why_kept
 from kestrel.model.files import GAVE_WAY, File, Replica, ReplicaState

@@ -15,7 +15,7 @@ from kestrel.model.byte_scale import scaled
 from kestrel.model.stores import Abilities, Store, Sync
 from kestrel.net.clock import clock
 from kestrel.storage.driver import UNSUMMED, Checked, Facts
-from kestrel.storage.errors import Failure, StillOpen, Spoilt, StorageError
+from kestrel.storage.errors import Failure, Spoilt, StillOpen, StorageError
 from kestrel.storage.tokens import url_of
 from kestrel.storage.trial import FOLDER
 from kestrel.storage.webdav.redirectors import at_server
