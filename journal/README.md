@@ -76,6 +76,7 @@ with its present status. The rest is as of its time, and [docs/](../docs/archite
 - [A write-off destroys nothing](write-offs.md)
 - [No marker, no trust](markers.md)
 - [One last look before each deletion](last-look.md)
+- [Every proof of a witness heeds doubts and pauses](witness-proofs.md)
 - [A store gets no trust that its operator has not stated](exclusive-stores.md)
 - [Keeping a bad replica until it is replaced](bad-replicas.md)
 - [Reading the last other copy before a good one goes](rotten-witness.md)
@@ -128,6 +129,7 @@ with its present status. The rest is as of its time, and [docs/](../docs/archite
 - [An upload is saved in seconds, on one record](upload-attempts.md)
 - [Only a sync or a settled reading saves a file](saved-uploads.md)
 - [Stock XRootD syncs an upload](synced-uploads.md)
+- [A path gets one sync](one-sync.md)
 - [Uploads in time at every kind of store](guards-while-sealing.md)
 - [A claim by name is judged by the paths that its account was given](claims-by-name.md)
 - [What a client wrote is only ever a source](writes-are-sources.md)

@@ -41,7 +41,7 @@ dCache syncs what it pulls, and EOS does with `eos.iotype=csync`. Neither can be
   so the answers must come in order, with none put off. A server that fails that once is asked step by step from then on.
 - An upload at any other store takes one guard copy, as before, but that now goes to an XRootD.
 - A process that dies in mid-sync holds its upload up for at most 9 s. One that [falls silent](bugs/silent-syncer-holds-its-upload.md) holds it for longer.
-- Linux reports a failed write-back once. If the process that heard it dies before it records anything, the next sync succeeds. The check after the settling is still made.
+- Linux reports a failed write-back once. If the process that heard it dies before it records anything, the next sync succeeds. The check after the settling is still made. That lost data, and [a path now gets one sync](one-sync.md).
 
 ## A wrong guess
 

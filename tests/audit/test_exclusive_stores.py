@@ -9,6 +9,7 @@ import pytest
 
 from kestrel.catalogue.admin.rebalancing import choosing
 from kestrel.catalogue.audit import dark
+from kestrel.catalogue.copies import space
 from kestrel.catalogue.grid import stores
 from kestrel.catalogue.lifecycle import reports
 from kestrel.daemons import reaper
@@ -169,6 +170,13 @@ async def test_a_copy_that_was_only_unlisted_can_be_registered_again(rig, audit)
     await unlisted_at_a(rig, audit)
     await audit.register("f", "A", "calib/f", DATA)
     assert len((await rig.file("f")).available) == 2 and not await rig.breaches()
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="bytes-that-stay-count-as-free")
+async def test_bytes_that_stay_count_against_their_stores_capacity(rig, audit):
+    await Doubts(rig).change("A", capacity=1000)
+    await unlisted_at_a(rig, audit)
+    assert await rig.db.read(lambda tx: space.free_at(tx, [rig.store("A").id])) == {rig.store("A").id: 1000 - len(DATA)}
 
 
 async def test_a_path_for_which_a_delete_may_have_been_sent_stays_spent(rig, audit, monkeypatch):
