@@ -78,6 +78,9 @@ async def test_a_copy_that_is_only_in_a_tape_buffer_is_no_witness(rig):
     assert set(rig.on_disk("f")) == {"A", "T"}
 
     os.utime(taped, (1, 1))
+    with pytest.raises(Later, match="must be read first"):  # That failure has put it in doubt.
+        await reap_at(rig, "A")
+    await rig.db.run(lambda tx: tx.execute("DELETE FROM probes"))
     with pytest.raises(Later, match="being recalled"):
         await reap_at(rig, "A")
     path = str(taped.relative_to(rig.sites["T"].root))

@@ -220,7 +220,7 @@ MUTATIONS = {
     ),
     "pause-is-no-long-reading": Mutation(
         "verification/long_readings.py",
-        " or self._db.grid.timeline.age(file.seen_at, later.seen_at) > WITNESS_VALIDITY",
+        " or self._db.grid.timeline.age(file.seen_at, later.seen_at) > longest",
         "",
         "transfers/test_witness_proofs.py::test_no_copy_goes_on_a_proof_that_a_doubt_or_a_pause_has_followed",
     ),

@@ -2,9 +2,7 @@
 
 import asyncio
 import json
-import time
 from contextlib import ExitStack, nullcontext
-from types import SimpleNamespace
 
 import pytest
 
@@ -18,9 +16,9 @@ from kestrel.model.tasks import Job, Later, Queue
 from kestrel.runner import reading_slots
 from kestrel.runner.reading_slots import ReadingSlots
 from kestrel.storage.webdav.driver import WebDav
-from kestrel.verification import proofs
 from tests.audit.test_lone_witness import copies_made, rot
 from tests.support.rig import eventually
+from tests.support.slow_readings import SlowReadings
 from tests.support.trust import Doubts
 
 LARGE = b"physics" * 400
@@ -97,12 +95,12 @@ async def test_a_witness_on_full_disks_is_pulled_by_the_store_of_the_copy_that_g
 async def test_after_a_long_pull_the_witness_must_show_again(strained, monkeypatch, lost):
     async def long_copy(*arguments):
         await copy(*arguments)
-        await rig.advance(2 * dooming.WITNESS_VALIDITY)
-        monkeypatch.setattr(proofs, "time", SimpleNamespace(monotonic=lambda: time.monotonic() + 60))
+        await slow.go_on_for(2 * dooming.WITNESS_VALIDITY)
         if lost:
             rig.on_disk("f")["B"].unlink()
 
     (rig, file), copy = strained, WebDav.copy
+    slow = SlowReadings(rig, monkeypatch)
     monkeypatch.setattr(WebDav, "copy", long_copy)
     with pytest.raises(Later) if lost else nullcontext():
         await reaper.Reaper(rig.context).reap(Doubts(rig).task("reap", "A", file), file.id)
@@ -116,14 +114,13 @@ async def test_a_long_copy_within_a_store_counts_though_another_task_was_queued_
 
     async def long_copy(*arguments):
         await copy(*arguments)
-        await rig.advance(2 * dooming.WITNESS_VALIDITY)
-        later = time.monotonic() + 60 * copies_made(rig, "B")
-        monkeypatch.setattr(proofs, "time", SimpleNamespace(monotonic=lambda: later))
+        await slow.go_on_for(2 * dooming.WITNESS_VALIDITY)
         await rig.db.run(lambda tx: tasks.enqueue(tx, {Queue(Job.REAP, rig.store("A").id): {file.id: file.bytes}}))
 
     rig, copy = await start(), WebDav.copy
     await rig.set("verify.read_directly", "1kB")
     file = await Doubts(rig).leave_spare("f", "A", keep="B", data=LARGE)
+    slow = SlowReadings(rig, monkeypatch)
     monkeypatch.setattr(WebDav, "copy", long_copy)
     await reaper.Reaper(rig.context).reap(Doubts(rig).task("reap", "A", file), file.id)
     assert (copies_made(rig, "B"), len(rig.files_at("B")), rig.files_at("A")) == (1, 1, [])

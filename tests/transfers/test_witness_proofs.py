@@ -11,15 +11,14 @@ from kestrel.catalogue.lifecycle import replicas
 from kestrel.daemons import reaper, verifier
 from kestrel.decisions.deletion.sparing import LATELY
 from kestrel.model.tasks import Later
-from kestrel.verification import long_readings
-from kestrel.verification.long_readings import LongReadings
 from kestrel.verification.scratch import Scratches
 from kestrel.verification.witnesses import Readings
 from tests.audit.test_lone_witness import rot
+from tests.support.slow_readings import SlowReadings
 from tests.support.trust import Doubts
+from tests.transfers.test_witnesses import SYNCED
 
 DATA = os.urandom(3000)
-STEP = timedelta(seconds=20)
 WAYS = {  # The last step of each proof, and what makes the reaper choose it.
     "small": (Readings, "check", "1MB", {}),
     "read here": (Readings, "on_disk", "1kB", {"max_inbound": 5}),
@@ -29,16 +28,15 @@ WAYS = {  # The last step of each proof, and what makes the reaper choose it.
 
 
 @pytest.fixture
-async def rig(start):
-    return await start()
+async def rig(start, way):
+    return await start(**({"B": SYNCED} if way == "fresh sums" else {}))
 
 
 class Story:
     """A copy at A is spare, and its only witness is at B."""
 
     def __init__(self, rig, monkeypatch):
-        self.rig, self._monkeypatch, self._looked = rig, monkeypatch, asyncio.Event()
-        monkeypatch.setattr(long_readings, "EVERY", 0.01)
+        self.rig, self._monkeypatch, self._slow = rig, monkeypatch, SlowReadings(rig, monkeypatch)
 
     async def begin(self, way, after_proof):
         owner, name, small, changes = WAYS[way]
@@ -58,28 +56,12 @@ class Story:
         self._monkeypatch.setattr(owner, name, followed)
         return events
 
-    def watch(self, readings: LongReadings):
-        look = readings._look
-
-        async def noted(id_):
-            found = await look(id_)
-            self._looked.set()
-            return found
-
-        readings._look = noted
-
     async def go_on_slowly(self):
-        """Longer than any reading keeps, and with no pause."""
-        for _ in range(2 * LATELY // STEP):
-            await self.rig.advance(STEP)
-            for _ in range(2):
-                self._looked.clear()
-                await self._looked.wait()
+        await self._slow.go_on_for(LATELY + timedelta(seconds=10))
 
     async def reap(self):
-        self.watch((one := reaper.Reaper(self.rig.context)).proofs._long)
         with suppress(Later):
-            await one.reap(Doubts(self.rig).task("reap", "A", self.file), self.file.id)
+            await reaper.Reaper(self.rig.context).reap(Doubts(self.rig).task("reap", "A", self.file), self.file.id)
 
 
 @pytest.mark.parametrize("event", ["report", "probe", "pause"])
@@ -111,17 +93,16 @@ async def test_a_reading_counts_however_slow_it_is(rig, monkeypatch, way):
     assert not to_come and not rig.files_at("A")
 
 
-@pytest.mark.parametrize("reported", [False, True])
-async def test_so_does_the_verifiers_unless_it_was_reported_meanwhile(rig, monkeypatch, reported):
+@pytest.mark.parametrize(("way", "reported"), [("by a copy", False), ("by a copy", True)])
+async def test_so_does_the_verifiers_unless_it_was_reported_meanwhile(rig, monkeypatch, way, reported):
     async def after_proof():
         if reported:
             await Doubts(rig).report("f", "B")
         await story.go_on_slowly()
 
     story = Story(rig, monkeypatch)
-    await story.begin("by a copy", after_proof)
-    story.watch((one := verifier.Verifier(rig.context))._long)
+    await story.begin(way, after_proof)
     with suppress(Later):
-        await one.probe(Doubts(rig).task("probe", "B", story.file), story.file.id)
+        await verifier.Verifier(rig.context).probe(Doubts(rig).task("probe", "B", story.file), story.file.id)
     [witness] = (file := await rig.file("f")).verified(rig.store("B").id)
     assert (file.seen_at - witness.read_at < LATELY) != reported

@@ -103,7 +103,7 @@ def test_the_last_copy_outside_a_cache_stays():
 def test_a_scratch_copy_is_doomed_only_with_a_witness(age, bad, goes):
     file, scratch = file_at([1, 2, 3], bad=bad), Replica(9, 2, ReplicaState.LEFTOVER, keep_until=NOW + 60 * SECOND)
     file.replicas += (scratch,)
-    assert bool(granted(file, [intent(1, [2], age)._replace(scratch=scratch)])) == goes
+    assert bool(granted(file, [intent(1, [2], age)._replace(scratch=scratch, read_from=NOW - age * SECOND)])) == goes
     assert file.replicas[-1] == replace(scratch, **{"state": ReplicaState.DELETING} if goes else {"keep_until": None})
     assert file.replicas[1].read_at == (None if bad else NOW - age * SECOND)
 

@@ -7,12 +7,12 @@ import asyncio
 from collections.abc import Awaitable, Callable
 from typing import TypeVar
 
-from kestrel.decisions.deletion.dooming import WITNESS_VALIDITY
+from kestrel.decisions.deletion import dooming
 from kestrel.model.files import File
 from kestrel.runner.context import Context
 from kestrel.runner.worker import looker
 
-EVERY = WITNESS_VALIDITY.total_seconds() / 4
+LOOKS = 4  # In the time for which a witness's check counts.
 
 T = TypeVar("T")
 
@@ -24,11 +24,11 @@ class LongReadings:
     async def follow(self, file: File, reading: Callable[[], Awaitable[T]]) -> tuple[T, File]:
         """Its result, and the file as it was last seen while the reading was under way, with no pause before."""
         file = await self._look(file.id) or file
-        working = asyncio.ensure_future(reading())
+        working, longest = asyncio.ensure_future(reading()), dooming.WITNESS_VALIDITY
         try:
-            while not (await asyncio.wait([working], timeout=EVERY))[0]:
+            while not (await asyncio.wait([working], timeout=longest.total_seconds() / LOOKS))[0]:
                 later = await self._look(file.id)
-                if not later or self._db.grid.timeline.age(file.seen_at, later.seen_at) > WITNESS_VALIDITY:
+                if not later or self._db.grid.timeline.age(file.seen_at, later.seen_at) > longest:
                     break
                 file = later
             return await working, file
