@@ -27,4 +27,4 @@ A sync that was answered out of turn used to be repeated step by step. Its first
 
 ## Cost
 
-COST
+An upload that succeeds sends its store the same requests as before, and has one more transaction. Four uploads of 300 MB to a real XRootD took 4.8 to 6.7 s before and 5.2 to 8.0 s after, on a machine at five times its cores' load, so that shows only that nothing waits for a settling. A failed or unheard sync costs a move and a copy within the store.
