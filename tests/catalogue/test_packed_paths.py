@@ -169,13 +169,19 @@ async def test_a_path_is_not_free_while_its_claim_is_being_packed_or_once_its_re
     async def claim(tx):
         return await tx.for_all(paths.SQL.claim, [(store, hashed("f3"), None)])
 
-    async def forget(tx):
+    async def doom(tx):
         async with files.hold(tx, adopted[3:4]) as held:
             file = held[adopted[3]]
-            file.replicas = (Replica(7, rig.store("B").id, ReplicaState.AVAILABLE, file.seen_at),)
+            file.change(file.replicas[0], state=ReplicaState.DELETING)
+            file.replicas += (Replica(7, rig.store("B").id, ReplicaState.AVAILABLE, file.seen_at),)
+
+    async def forget(tx):
+        async with files.hold(tx, adopted[3:4]) as held:
+            held[adopted[3]].replicas = tuple(held[adopted[3]].available)
 
     store = rig.store("A").id
     assert await during_packing(rig, adopted, rig.db.run(claim)) == []
+    await rig.db.run(doom)
     await rig.db.run(forget)
     await pack(rig, adopted)
     standings = await rig.db.run(lambda tx: paths.claim(tx, store, [Claim(hashed(f"f{n}")) for n in (2, 3, 9)]))
