@@ -6,7 +6,7 @@
 
 **Cause.** The campaign looked only for a row in `erasures`, which a "delete after" gets when it expires.
 
-**Fix.** It asks `orders.in_force` too.
+**Fix.** It asks `orders.in_force` too. A campaign's undo also gave back a later "delete after" without its order, and now arms it again, as a lapse does.
 
 **Cost.** A few statements for each page of datasets.
 

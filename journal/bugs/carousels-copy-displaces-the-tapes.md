@@ -1,13 +1,14 @@
-# A carousel's copy can stay in place of the one on tape
-
-**Known issue (broken promise).** If a dataset's rule on tape ends during its turn in a [carousel](../../docs/carousels.md), the copies on tape go as spare. The carousel's stay as the last, and no longer count against its disk. Keep that rule until the carousel ends.
+# A carousel's copy stayed in place of the one on tape
 
 **Found by** a model that tested the carousels.
 
-**Cause.** A carousel looks for a rule elsewhere only as a dataset begins. From then on its own is an ordinary rule, beside which any unlocked copy is spare. Without the carousel, the tape's copy would have stayed as the last.
+**How it showed.** The dataset's rule on tape ended during its turn. The copies on tape went as spare, and the carousel's stayed as the last.
 
-**Not fixed.** Nothing is lost, and later datasets with no rule are skipped. To spare the tape's copy, the reaper would have to tell a carousel's lock from others.
+**Cause.** A carousel looked for a rule elsewhere only as a dataset began. From then on its own was an ordinary rule, beside which any unlocked copy is spare.
 
-**No bug:** the copies of a carousel's rule that was locked can still go on their first recall. That is within [the terms](../../docs/carousels.md#one-recall-for-each-file), and only once their owner has unlocked and removed the rule.
+**Fix.** The last word on a deletion keeps a copy on tape while only carousels' rules are met. That alone would leave a race once both copies are unlocked. So a copy that a carousel releases beside an unlocked one on tape is marked as having given way, and the one on tape cannot be replaced.
+A flag on each lock was the other choice. It would have changed how locks are stored, beside a running 0.6.
 
-**Test.** `test_a_carousels_copy_does_not_stay_in_place_of_the_one_on_tape` is expected to fail.
+**Cost.** One statement for each batch that deletes on tape, or releases locks beside an unlocked copy on tape. The kept copy's witness is checked again each minute of the turn.
+
+**Test.** `test_a_carousels_copy_does_not_stay_in_place_of_the_one_on_tape`, in `tests/transfers/test_carousels.py`

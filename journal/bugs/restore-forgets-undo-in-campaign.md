@@ -6,7 +6,7 @@
 
 **Cause.** What makes that undo last is the row in `campaign_members`, and nothing carried it over.
 
-**Fix.** The comparison copies the members that have no order of their campaign, by name. An exception that was approved since the backup is still only listed.
+**Fix.** The comparison copies the members that have no order of their campaign, by name. It copies approved exceptions too. Those of a dataset that is newer than the backup are only listed.
 
 **Cost.** One pass over each replaced catalogue's members.
 

@@ -6,8 +6,8 @@
 
 **Cause.** The wording did not know that the rule waited.
 
-**Fix.** It now says that the rule does not, and names the orders that a real rule would call off too.
+**Fix.** It now says that the rule does not, and names the orders that a real rule would call off too. A dry run said nothing of the erasure, and now says the same.
 
-**Cost.** None. A waiting rule still holds nothing up, or anyone could stop any erasure with no quota.
+**Cost.** One forecast for each rule that waits. A waiting rule still holds nothing up, or anyone could stop any erasure with no quota.
 
 **Test.** `tests/rucio/test_approvals.py`, `test_a_waiting_rule_is_told_that_it_holds_up_no_erasure`.

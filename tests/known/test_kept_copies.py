@@ -2,10 +2,10 @@
 
 import pytest
 
-from kestrel.daemons import evaluator, mover, reaper
+from kestrel.daemons import reaper
 from kestrel.model.errors import InsufficientAccountLimit
 from tests.support.orders import erase
-from tests.transfers import conftest, test_carousels
+from tests.transfers import conftest
 from tests.transfers.test_leaving_copies import TAPE
 
 start = conftest.start
@@ -32,22 +32,3 @@ async def test_an_erasure_that_waits_for_good_passes_no_limit_on_tape(start):
     if "T" in await kept_at(rig, "first-0"):
         with pytest.raises(InsufficientAccountLimit):
             await rig.add_rule("second", "T")
-
-
-@pytest.mark.known
-@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="carousels-copy-displaces-the-tapes")
-async def test_a_carousels_copy_does_not_stay_in_place_of_the_one_on_tape(start):
-    rig = await start(T=TAPE)
-    await rig.fill("a", "T", 1)
-    async with rig.running():
-        await rig.until_state(on_tape := await rig.add_rule("a", "T"))
-    await test_carousels.begin(rig, 100, "a")
-    async with rig.running(evaluator, mover):
-        await test_carousels.until(rig, ready=1)
-    await rig.remove_rule(on_tape)
-    await kept_at(rig, "a-0")
-    await test_carousels.free(rig, "a")
-    async with rig.running():
-        await test_carousels.until(rig, state="done")
-    if (left := await kept_at(rig, "a-0")) != "T":
-        pytest.fail(f"The file is left at {left}.")

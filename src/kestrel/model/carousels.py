@@ -6,6 +6,7 @@ from enum import StrEnum
 from msgspec import Struct
 
 ACTIVITY = "Carousel"  # Of its rules.
+MADE_BY = "Made by carousel "  # Their comment, with its id.
 
 
 class Stage(StrEnum):

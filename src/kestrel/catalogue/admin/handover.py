@@ -123,6 +123,8 @@ async def hand_over(
                 break
     for cell, run in cells.items():
         await step(run, lambda tx: tx.execute(SQL.doubt_keepers, leaver), long=True)
+        if items := await tell(run, partial(give_waiting_rules, who=who)):
+            yield items
         after = 0
         while page := await db.cell(cell).read(partial(_rules_after, account=leaver, after=after)):
             yield [item for id_, uuid in page for item in await give_rule(partial(tell, run), id_, uuid, who)]
@@ -217,6 +219,14 @@ async def _rules_after(tx: Tx, account: int, after: int) -> list[tuple[int, str]
     first = tx.grid.cell << ID_BITS
     rows = await tx.rows(SQL.rules, account, max(after, first), RULES_A_PAGE)
     return [(id_, uuid.hex) for id_, uuid in rows if parts.is_home(tx, id_)]
+
+
+async def give_waiting_rules(tx: Tx, who: Parties) -> list[Item]:
+    """Before the others, so that one which is approved meanwhile is among those."""
+    rows = await tx.rows(SQL.rule_requests, who.leaver.id, who.heir.id)
+    why = f"It waits for approval, and {who.heir.name} has asked for the same."
+    items = [Item("refused", detail=f"Rule {uuid.hex}: {why}") for uuid, moved in rows if not moved]
+    return items + [Item("rules", len(rows) - len(items))] * (len(rows) > len(items))
 
 
 async def give_rule(

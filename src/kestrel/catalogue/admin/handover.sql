@@ -59,7 +59,8 @@ ORDER BY account, id LIMIT $3;
 
 -- name: inventory
 -- What this cell has only a copy of is left out.
-SELECT (SELECT count(*) FROM rules WHERE account = $1 AND NOT ended AND id >> 48 = here.id),
+SELECT (SELECT count(*) FROM rules WHERE account = $1 AND NOT ended AND id >> 48 = here.id)
+        + (SELECT count(*) FROM rule_requests r WHERE account = $1 AND EXISTS (SELECT FROM live_did(r.did))),
     (SELECT count(*) FROM collection_dids WHERE kind <> 'file' AND owner = $1 AND owner > 0 AND id >> 48 = here.id),
     (SELECT count(*) FROM owned_files($1)),
     (SELECT count(*) FROM subscriptions WHERE account = $1 AND here.id = 0),
@@ -80,3 +81,11 @@ UPDATE handovers SET finished = true WHERE id = $1;
 
 -- name: take_reserved
 DELETE FROM reservations WHERE rule = $1 AND account = $2 RETURNING store, bytes;
+
+-- name: rule_requests
+-- Returns each that the leaver had, and whether it has moved. One of which the heir has the like cannot.
+WITH given AS (
+    UPDATE rule_requests r SET account = $2 WHERE account = $1 AND EXISTS (SELECT FROM live_did(r.did)) AND NOT EXISTS (
+        SELECT FROM rule_requests own WHERE (own.did, own.account, own.clauses) = (r.did, $2, r.clauses))
+    RETURNING uuid)
+SELECT uuid, uuid IN (TABLE given) FROM rule_requests r WHERE account = $1 AND EXISTS (SELECT FROM live_did(r.did));

@@ -72,6 +72,9 @@ DELETE FROM file_states WHERE file = ANY($1::bigint[]);
 -- name: purging
 SELECT id FROM rules WHERE id = ANY($1::bigint[]) AND purge;
 
+-- name: of_carousels
+SELECT id FROM rules WHERE id = ANY($1::bigint[]) AND activity || '' = $2 AND starts_with(comment, $3);
+
 -- name: drop_temporary
 DELETE FROM temporary_copies t USING unnest($1::bigint[], $2::int[]) used (file, store)
 WHERE (t.file, t.store) = (used.file, used.store) AND incarnation IS NOT NULL;

@@ -120,9 +120,9 @@ async def orders_on(tx: Tx, ids: Collection[int]) -> list[Order]:
 
 
 async def call_off(tx: Tx, given: Collection[Order], author: Author) -> list[int]:
-    """The rules that they have ended are stated again."""
-    serials = {one.serial for one in given}
-    return await erasures.take_back(tx, {one.did for one in given}, lambda one: one.serial in serials, author.person)
+    """The rules that they have ended are stated again, each with its owner's "delete after"."""
+    ids, serials = {one.did for one in given}, {one.serial for one in given}
+    return await erasures.take_back(tx, ids, lambda one: one.serial in serials, author.person, rearm=True)
 
 
 async def take_turn(tx: Tx) -> None:

@@ -153,9 +153,14 @@ async def lapse(tx: Tx, taken: Mapping[int, Case]) -> int:
     behind = [(id_, Case(taken[id_].subject, order)) for id_, order in await orders.queued(tx, taken)]
     void = {(id_, case.order.serial): why for id_, case in (*taken.items(), *behind) if (why := case.verdict.void)}
     tx.events += [Event("erasure.lapsed", id_, detail=why) for (id_, _), why in void.items() if taken[id_].subject]
-    if void and (armed := await ended_rules.rearm(tx, await _call_off(tx, void, None))):
-        await delete_after.review(tx, armed)
+    if void:
+        await _rearm(tx, await _call_off(tx, void, None))
     return len(void)
+
+
+async def _rearm(tx: Tx, restated: Mapping[int, list[EndedRule]]) -> None:
+    if armed := await ended_rules.rearm(tx, restated):
+        await delete_after.review(tx, armed)
 
 
 async def obstacles(tx: Tx, ids: Collection[int]) -> dict[int, list[str]]:
@@ -202,12 +207,20 @@ async def _undo(tx: Tx, entry: Entry, author: Author) -> Undone:
     return undone
 
 
-async def take_back(tx: Tx, ids: Collection[int], chosen: Callable[[Order], bool], person: str | None) -> list[int]:
-    """Calls off the chosen orders on these DIDs, and no others. Returns the DIDs that had one."""
+async def take_back(
+    tx: Tx, ids: Collection[int], chosen: Callable[[Order], bool], person: str | None, *, rearm: bool = False
+) -> list[int]:
+    """Calls off the chosen orders on these DIDs. Returns the DIDs that had one.
+
+    The rules that come back say "delete after" again only with `rearm`.
+    """
     ids = await take(tx, ids)
     given = [*(await orders.of(tx, ids)).items(), *await orders.queued(tx, ids)]
     off = {(id_, order.serial) for id_, order in given if chosen(order)}
-    return sorted(await _call_off(tx, off, person))
+    back = await _call_off(tx, off, person)
+    if rearm:
+        await _rearm(tx, back)
+    return sorted(back)
 
 
 async def _call_off(tx: Tx, off: Collection[tuple[int, float]], person: str | None) -> dict[int, list[EndedRule]]:

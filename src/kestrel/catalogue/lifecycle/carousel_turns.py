@@ -19,7 +19,7 @@ from kestrel.catalogue.policy import progress, rules
 from kestrel.catalogue.policy.carousels import MOST_FILES
 from kestrel.catalogue.queues import steps
 from kestrel.catalogue.queues.aside import Share
-from kestrel.model.carousels import ACTIVITY, Stage
+from kestrel.model.carousels import ACTIVITY, MADE_BY, Stage
 from kestrel.model.errors import (
     AccessDenied,
     DataIdentifierNotFound,
@@ -37,7 +37,7 @@ SQL = statements_beside(__file__)
 
 BEGUN_AT_ONCE, FOLLOWED_AT_ONCE = 20, 500
 REST = timedelta(seconds=5)  # After a refusal.
-UNKEPT = "No rule keeps {:,} of its files at another store, so their copies on tape would be deleted as spare."
+UNKEPT = "No rule keeps {:,} of its files at another store."
 HELD = "Some of its copies may stay until its other rules are met."
 
 
@@ -159,7 +159,8 @@ async def _state_rule(tx: Tx, carousel: asyncpg.Record, row: asyncpg.Record) -> 
         raise RSENotFound("Its store has been removed.")
     if not await tx.value(SQL.is_active, carousel["account"]):
         raise AccessDenied("Its account is not active.")
-    terms = Terms((Clause(1, store.name),), activity=ACTIVITY, priority=carousel["priority"], purge=True)
+    clauses, comment = (Clause(1, store.name),), MADE_BY + carousel["uuid"].hex
+    terms = Terms(clauses, activity=ACTIVITY, priority=carousel["priority"], purge=True, comment=comment)
     home, did, actor = await parts.home(tx, row["dataset"]), Did(row["scope"], row["name"]), _actor(carousel)
     while True:
         terms = terms.reworded()

@@ -11,6 +11,7 @@ from kestrel.catalogue.lifecycle import replicas, temporary
 from kestrel.catalogue.lifecycle.replicas import Scratch
 from kestrel.catalogue.policy import former_locks, pending
 from kestrel.catalogue.queues import tasks
+from kestrel.decisions.deletion import passing
 from kestrel.decisions.deletion.dooming import Intent, Unvouched, Wants, Warrant, changed, doom
 from kestrel.decisions.deletion.sparing import stuck_rules, waiting_rules
 from kestrel.model.events import Event
@@ -108,4 +109,8 @@ async def _doom(tx: Tx, held: files.Held, intents: list[Intent]) -> list[Warrant
     for (id_, copy), witness in zip(copies, await temporary.witnesses(tx, copies), strict=True):
         if id_ in wants:
             wants[id_] = wants[id_]._replace(recalled=wants[id_].recalled | {(copy, witness)})
+    on_tape = {intent.file.id for intent in intents if intent.replica.store in tx.grid.tapes} & held.keys()
+    met = {id_: passing.met_rules(held[id_]) for id_ in on_tape}
+    carousels = await files.of_carousels(tx, set[int]().union(*met.values()))
+    wants |= {id_: wants[id_]._replace(passing=True) for id_, own in met.items() if own and own <= carousels}
     return doom(tx.grid, held, intents, wants)

@@ -95,6 +95,7 @@ async def _protect(db: Database, restore: Restore, old: Replaced) -> list[str]:
     counts = {
         "Collections that stay monotonic": await differences.keep_monotonic(db, old),
         "Datasets that stay spared from a campaign": await differences.keep_out_of_campaigns(db, old),
+        "Datasets that keep their exception from campaigns": await differences.keep_exceptions(db, old),
     }
     return [f"{what}: {count:,}." for what, count in counts.items() if count]
 

@@ -5,6 +5,7 @@ from collections.abc import AsyncIterator, Collection
 from datetime import datetime
 from functools import partial
 from typing import Any
+from uuid import UUID
 
 import asyncpg
 
@@ -35,6 +36,11 @@ async def keep_monotonic(db: Database, replaced: Replaced) -> int:
 async def keep_out_of_campaigns(db: Database, replaced: Replaced) -> int:
     """A campaign takes no member twice. So one that is started again leaves out what was spared from it."""
     return await _carry_over(db, replaced, SQL.spared_from_campaigns, SQL.spare_from_campaigns, (0, ""))
+
+
+async def keep_exceptions(db: Database, replaced: Replaced) -> int:
+    """Later campaigns heed them."""
+    return await _carry_over(db, replaced, SQL.approved_exceptions, SQL.approve_exceptions, (UUID(int=0), 0))
 
 
 async def _carry_over(db: Database, replaced: Replaced, page: str, change: str, after: tuple[object, ...]) -> int:

@@ -102,6 +102,20 @@ INSERT INTO campaign_members SELECT w.campaign, d.id
 FROM unnest($1::text[], $2::text[], $3::text[]) w (campaign, scope, name) CROSS JOIN live_named(w.scope, w.name) d
 WHERE d.id >> 48 = (SELECT id FROM this_cell) ON CONFLICT DO NOTHING RETURNING did;
 
+-- name: approved_exceptions
+SELECT e.id, e.did, e.id, d.scope, d.name, (SELECT name FROM accounts WHERE id = e.account), pattern, reason, e.created_at, until
+FROM lifetime_exceptions e, live_did(e.did) d WHERE e.state = 'APPROVED' AND (e.id, e.did) > ($1, $2) ORDER BY e.id, e.did LIMIT $3;
+
+-- name: approve_exceptions
+-- That of an account which is newer than the backup becomes the owner's.
+INSERT INTO lifetime_exceptions AS e (id, did, account, pattern, reason, state, created_at, until)
+SELECT w.id, d.id, coalesce((SELECT id FROM accounts WHERE name = w.account), d.owner), pattern, reason, 'APPROVED',
+    w.created_at, until
+FROM unnest($1::uuid[], $2::text[], $3::text[], $4::text[], $5::text[], $6::text[], $7::timestamptz[], $8::timestamptz[])
+    w (id, scope, name, account, pattern, reason, created_at, until) CROSS JOIN live_named(w.scope, w.name) d
+WHERE d.id >> 48 = (SELECT id FROM this_cell)
+ON CONFLICT (id, did) DO UPDATE SET state = 'APPROVED' WHERE e.state <> 'APPROVED' RETURNING did;
+
 -- name: metadata
 -- It has no key, but takes a first and a last id.
 SELECT d.scope, d.name, m.key, m.value::text
@@ -151,5 +165,8 @@ SELECT 'rule request', d.scope || ':' || d.name, a.name, asked #>> '{terms,claus
 FROM rule_requests r CROSS JOIN live_did(r.did) d JOIN accounts a ON a.id = r.account
 UNION ALL SELECT CASE WHEN undone THEN 'campaign undo' ELSE 'campaign' END, c.name, a.name, reason
 FROM campaigns c JOIN accounts a ON a.id = c.account
+UNION ALL SELECT 'spared from campaign', d.scope || ':' || d.name, a.name, m.campaign
+FROM campaign_members m CROSS JOIN live_did(m.did) d JOIN accounts a ON a.id = d.owner
+WHERE NOT EXISTS (SELECT FROM all_orders WHERE did = m.did AND person = 'campaign ' || m.campaign)
 UNION ALL SELECT 'lifetime exception', d.scope || ':' || d.name, a.name, lower(e.state) || ', until ' || (until AT TIME ZONE 'UTC')::date
 FROM lifetime_exceptions e CROSS JOIN live_did(e.did) d JOIN accounts a ON a.id = e.account;

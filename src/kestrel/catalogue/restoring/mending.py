@@ -27,7 +27,7 @@ from kestrel.catalogue.erasure import restore
 from kestrel.catalogue.grid import store_removal
 from kestrel.catalogue.parts.following import send
 from kestrel.catalogue.parts.mending import Mender
-from kestrel.catalogue.restoring import made_twice, removed_stores, retirements
+from kestrel.catalogue.restoring import lost_turns, made_twice, removed_stores, retirements
 from kestrel.catalogue.restoring.newer import Lost
 from kestrel.model.cells import ID_BITS, Cell
 from kestrel.model.directory import Name, mark_of
@@ -134,7 +134,7 @@ async def awaited(db: Database) -> list[int]:
 async def mend(db: Database) -> list[Lost]:
     """`db` is cell 0, as `opened` gives it. A failover in any cell ends a try, and must not leave these closed.
 
-    Returns the names that two cells have.
+    Returns the names that two cells have, and the rules of carousels that are lost.
     """
     for _ in range(TRIES - 1):
         with suppress(ServiceUnavailable, *CONNECTION_ERRORS):
@@ -164,6 +164,9 @@ async def _mend(db: Database) -> list[Lost]:
             hidden += await side_by_side(_claim_again(db.cell(cell)) for cell in db.grid.cells if cell or apart)
         await path_cells.refill(db)
         await lending.anew(db)
+        for cell in closed:
+            await db.cell(cell).run(partial(_execute, SQL.drop_decided, []), long=True)
+        hidden.append(await lost_turns.mend(db, closed))
         await retirements.repeat(db)
         await db.run(_open)
     return list(chain(*hidden))

@@ -53,3 +53,8 @@ FROM (VALUES ('accounts', (SELECT max(id) FROM accounts)), ('subscriptions', (SE
 
 -- name: add_cells
 INSERT INTO cells SELECT * FROM unnest($1::int[], $2::text[], $3::text[], $4::text[], $5::bool[], $6::bool[]);
+
+-- name: drop_decided
+-- Requests whose rules have come back from another cell's part.
+DELETE FROM rule_requests q WHERE EXISTS (SELECT FROM rules WHERE uuid = q.uuid OFFSET 0)
+    OR EXISTS (SELECT FROM stated_rules WHERE uuid = q.uuid OFFSET 0);

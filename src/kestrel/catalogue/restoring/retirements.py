@@ -53,6 +53,7 @@ async def _hand_over(db: Database, who: Parties, behind: list[int]) -> None:
     while await db.run(give_collections, long=True):
         pass
     await db.run(lambda tx: tx.execute(handover.SQL.doubt_keepers, leaver), long=True)
+    await db.run(partial(handover.give_waiting_rules, who=who))
     while page := await db.read(next_rules):
         for id_, uuid in page:
             await handover.give_rule(db.run, id_, uuid, who)

@@ -73,6 +73,7 @@ class Wants(NamedTuple):
     doubted: Container[int] = ()  # The stores at which the verifier has yet to look at it, for whatever reason.
     queued: Mapping[int, datetime] = {}  # By store, when a deletion was last queued there, if that matters.
     recalled: frozenset[tuple[int, int | None]] = frozenset()  # Temporary copies and their witnesses, by incarnation.
+    passing: bool = False  # Only carousels' rules are met.
 
 
 def doom(
@@ -145,6 +146,8 @@ def _decide(
             return Later("Pending work may lock it.", delay=0.5)
         if any(is_needed_source(file, replica, expression, grid) for expression in wants.sources):
             return Later(AS_SOURCE)
+        if store.tape and wants.passing:
+            return Kept("A carousel's copy does not take its place.", delay=60)
         if store.tape and any(would_meet(file, replica, clauses, grid) for clauses in wants.unplaced):
             return Kept("A stuck rule will want it.", delay=60)  # Of other copies, it spares only a number.
         if any(would_meet(file, replica, unmet, grid) for unmet in wants.unfinished):
