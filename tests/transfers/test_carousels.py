@@ -7,7 +7,7 @@ from uuid import uuid4
 
 import pytest
 
-from kestrel.catalogue.lifecycle import deletion, reports
+from kestrel.catalogue.lifecycle import deletion, replicas, reports
 from kestrel.catalogue.lifecycle.carousel_turns import HELD
 from kestrel.catalogue.names import dids
 from kestrel.catalogue.policy import carousels
@@ -145,7 +145,7 @@ async def test_a_copy_stays_if_its_file_has_left_the_tape(rig):
         rig.on_disk("a-0")["T"].unlink()
         await free(rig, "a")
         await rig.until_true(lambda: rig.events("T"))  # It is mended from the copy.
-        await until(rig, state="done")  # It may be so already, since a last copy does not count against its disk.
+        await until(rig, state="done")  # It may be so already, since no other dataset waits for the room.
         await rig.until_true(lambda: not rig.files_at("B"))
     assert [path.read_bytes() for path in rig.files_at("T")] == [b"a-0".ljust(100)]
     assert read_from_tape(rig) == 2
@@ -221,6 +221,28 @@ async def test_it_skips_what_no_rule_keeps_and_waits_for_quota(rig):
         await until(rig, state="stopped", disk_used=0)
         await rig.until_state(own)
     assert set(rig.on_disk("a-0")) == {"T"} and set(rig.on_disk("b-0")) == {"B", "T"}
+
+
+async def test_a_copy_counts_against_the_disk_until_it_has_mended_the_tapes(rig):
+    await shelve(rig, "a", "b")
+    await begin(rig, 100)
+    async with rig.running():
+        await until(rig, ready=1)
+        await rig.change("T", can_write=False)
+        rig.on_disk("a-0")["T"].unlink()
+        file, tape = await rig.file("a-0"), rig.store("T").id
+        await rig.db.run(lambda tx: replicas.suspect(tx, [(file.id, tape)]))
+
+        async def lost():
+            return not (await rig.file("a-0")).at(tape, ReplicaState.AVAILABLE)
+
+        await eventually(lost)
+        await free(rig, "a")
+        assert await rig.until("SELECT state FROM carousel_datasets WHERE state = 'gone' OR note = $1", HELD) != "gone"
+        await until(rig, leaving=1, waiting=1, disk_used=100)
+        await rig.change("T", can_write=True)
+        await until(rig, done=1, ready=1)
+    assert set(rig.on_disk("a-0")) == {"T"}
 
 
 @pytest.mark.parametrize("mended", [False, True])

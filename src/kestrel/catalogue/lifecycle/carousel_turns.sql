@@ -21,7 +21,8 @@ FROM unnest($1::bigint[], $2::int[], $3::text[], $4::bigint[], $5::text[]) new (
 WHERE (d.carousel, d.position) = (new.carousel, new.position);
 
 -- name: remains
--- The bytes of a dataset that are yet to leave the store: not what another rule or a cache keeps, nor a last copy.
+-- The bytes of a dataset that are yet to leave the store: not what another rule or a cache keeps, nor a last copy
+-- that no rule is taking elsewhere.
 -- While the ended rule $3 has its locks, a copy may still begin.
 -- And those among them that may stay for as long as another rule is stuck, or none is met: see `sparing.spare`.
 WITH ours AS MATERIALIZED (SELECT id FROM rules WHERE uuid = $3 AND ended)
@@ -30,7 +31,8 @@ SELECT coalesce(sum(size), 0)::bigint, coalesce(sum(size) FILTER (WHERE own IS N
 FROM members($1) m,
     LATERAL (SELECT bool_or(rule = ANY(ARRAY(SELECT id FROM ours))) AS own, bool_or(rule <> ALL(ARRAY(SELECT id FROM ours))) AS other
              FROM locks_of(m.file) WHERE store = $2) locked,
-    LATERAL (SELECT CASE WHEN other THEN 0 WHEN own THEN 1 WHEN NOT bool_or(state = 'available' AND store <> $2) THEN 0
+    LATERAL (SELECT CASE WHEN other THEN 0 WHEN own THEN 1
+        WHEN NOT bool_or(state = 'available' AND store <> $2) AND NOT EXISTS (SELECT FROM locks_of(m.file) l WHERE l.store <> $2) THEN 0
         ELSE count(*) FILTER (WHERE store = $2 AND (cached_at > 'epoch') IS NOT TRUE) END AS copies,
         array_agg(store) FILTER (WHERE state = 'available') AS holders FROM replicas_of(m.file)) here,
     LATERAL (SELECT bytes * copies AS size FROM did(m.file) WHERE copies > 0 OFFSET 0) sized;
