@@ -14,6 +14,7 @@ from kestrel.catalogue.copies import space
 from kestrel.catalogue.db import database
 from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.grid import space_reports
+from kestrel.catalogue.lifecycle import recall_lines
 from kestrel.catalogue.policy import revision, room
 from kestrel.catalogue.queues import health
 from kestrel.daemons import evaluator, mover, reaper
@@ -87,6 +88,26 @@ async def test_a_silent_cell_makes_no_store_seem_full(world, postgres_server, mo
         with pytest.raises(ServiceUnavailable, match="Cell 2"):
             await take(world, "b", 400, 1)
     await take(world, "b", 400, 1)
+
+
+async def test_a_silent_cell_keeps_room_only_for_recalls_of_its_own_files(world, postgres_server, monkeypatch):
+    await limit(world, "B")
+    store, rules, datasets = world.rigs[0].store("B").id, {}, {}
+    for cell in 0, 2:
+        await world.create(name := f"d{cell}", cell=cell)
+        await world.upload(f"f{cell}", "A", dataset=name, cell=cell)
+        rules[cell], datasets[cell] = await world.add_rule(name, "B"), await world.id_of(name)
+        await world.evaluate()
+        [lock] = (file := await world.file(f"f{cell}")).locks
+        wishes = await world.rigs[cell].db.read(partial(recall_lines.wishes, rule=lock.rule, store=store, files=[file]))
+        await world.rigs[0].db.run(partial(recall_lines.enter, asked=wishes[file.id]))
+    review = partial(recall_lines.review, store=store)
+    assert set(await world.rigs[0].db.run(review)) == set(datasets.values())
+    await world.remove_rule(rules[0])
+    monkeypatch.setattr(database, "CELL_PATIENCE", 0.2)
+    async with away(postgres_server, world.rigs[2]):
+        turns = await world.rigs[0].db.run(review)
+    assert {id_: turn.needs for id_, turn in turns.items() if turn.reserves} == {datasets[2]: len(b"physics")}
 
 
 async def test_placing_goes_by_the_whole_store(world):

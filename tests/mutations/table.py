@@ -2300,6 +2300,17 @@ MUTATIONS = {
         "in gone]",
         "drivers/test_tape_selftest.py::test_a_tape_that_refuses_to_recall_still_fails",
     ),
+    "stalled-recall-keeps-its-room": Mutation(
+        "catalogue/lifecycle/recall_lines.py",
+        "row.stalled and files >= row.files",
+        "False",
+        "transfers/test_lines_hold_nothing_up.py::test_one_that_does_not_fit_is_passed_over_behind_one_that_has_stalled",
+    ),
+    "silent-cells-recall-loses-its-room": skipping(
+        "catalogue/lifecycle/recall_lines.py",
+        "not each.keys() >= set(row.cells)",
+        "cells/test_room.py::test_a_silent_cell_keeps_room_only_for_recalls_of_its_own_files",
+    ),
     "slow-mount-fails": Mutation(
         "storage/trial.py",
         "self._staging.add(path)",

@@ -1,6 +1,7 @@
 """The datasets that are to be recalled to each store that has a capacity. Cell 0 keeps the lines.
 
 They only order work: each copy takes its own room when it begins. What a dataset still needs is read from the counters.
+Invariant: only a dataset that is in the line waits, and only while something ahead of it moves.
 """
 
 from collections import defaultdict
@@ -40,6 +41,7 @@ class Turn(NamedTuple):
     needs: int
     ahead: int  # Datasets that wait before it.
     rules: list[int]
+    reserves: bool
 
 
 class _Row(NamedTuple):
@@ -47,8 +49,10 @@ class _Row(NamedTuple):
     rule: int
     files: int
     needs: int
+    cells: list[int]  # In which it lacks files.
     granted: float | None
     idle: timedelta  # For how long it has waited while the line stood still.
+    stalled: bool
     lapsed: bool
 
 
@@ -60,14 +64,15 @@ class _Line(NamedTuple):
     space: Space
 
 
-async def wishes(tx: Tx, rule: int, store: int, files: Collection[File]) -> dict[int, Wish]:
-    """By file, for those that the rule wants at that store as part of a whole dataset."""
+async def wishes(tx: Tx, rule: int, store: int, files: Collection[File]) -> dict[int, list[Wish]]:
+    """By file that the rule wants there: its datasets beneath the rule. The line drops those placed elsewhere."""
     if not (dates := await tx.row(SQL.grouping_rule, rule)):
         return {}
     since, ends = (moment and tx.grid.timeline.to_wall(moment) for moment in dates)
     bound = [f for f in files if any((one.rule, one.store, one.leaving) == (rule, store, False) for one in f.locks)]
-    homes = await tape_folders.datasets_of(tx, [(rule, file) for file in bound])
-    return {file: Wish(store, one.id, rule, since, ends) for (_, file), one in homes.items() if one.beneath}
+    datasets = await tape_folders.all_datasets(tx, [(rule, file) for file in bound])
+    whole = {one.id: Wish(store, one.id, rule, since, ends) for one in datasets.values() if one.beneath}
+    return {file.id: own for file in bound if (own := [whole[id_] for id_ in file.datasets if id_ in whole])}
 
 
 async def enter(tx: Tx, asked: Collection[Wish]) -> None:
@@ -90,17 +95,19 @@ async def review(tx: Tx, store: int) -> dict[int, Turn]:
     for row in line.rows:
         rules[row.dataset].append(row.rule)
     for one in line.places:
-        turns[one.dataset] = Turn(verdict := verdicts[one.dataset], one.needs, ahead, rules[one.dataset])
+        reserves = (verdict := verdicts[one.dataset]) is Verdict.GO and not one.stalled
+        turns[one.dataset] = Turn(verdict, one.needs, ahead, rules[one.dataset], reserves)
         ahead += verdict is Verdict.WAIT
         overtaken |= verdict is Verdict.FULL
         if verdict is Verdict.GO and one.granted is None:
             granted.append(one)
             in_order |= not overtaken
-    await tx.for_all(SQL.measured, [(store, *row[:4]) for row in line.changed])
+    await tx.for_all(SQL.measured, [(store, *row[:4], " ".join(map(str, row.cells))) for row in line.changed])
     await tx.for_all(SQL.end, [(store, *row[:2]) for row in line.ended])
+    room = recall_order.unreserved(line.places, line.space)
+    in_order &= not any(one.stalled for one in line.places)
+    await tx.execute(SQL.note_room, store, room - sum(one.needs for one in granted), bool(granted), in_order, room)
     await tx.for_all(SQL.grant, [(store, one.dataset, one.needs) for one in granted])
-    room = recall_order.unreserved(line.places, line.space) - sum(one.needs for one in granted)
-    await tx.execute(SQL.note_room, store, room, bool(granted), in_order)
     return turns
 
 
@@ -120,7 +127,7 @@ async def waiting(tx: Tx, rule: int) -> list[Waiting]:
         if not own:
             continue
         first = next(place for place, one in enumerate(held_up) if one.dataset in own)
-        going = sum(one.needs for one in line.places if verdicts[one.dataset] is Verdict.GO)
+        going = sum(one.needs for one in line.places if verdicts[one.dataset] is Verdict.GO and not one.stalled)
         short = going + sum(one.needs for one in held_up[: first + 1]) - line.space.free
         pace, ends = await tx.value(SQL.pace, store, PACED_BY), await tx.rows(SQL.ends, store)
         seconds = recall_order.seconds_until(short, pace, [(after, size) for after, size in ends])
@@ -132,26 +139,29 @@ async def waiting(tx: Tx, rule: int) -> list[Waiting]:
 async def _read(tx: Tx, store: int) -> _Line | None:
     if not (known := tx.grid.stores.get(store)) or known.limit is None:
         return None
-    stored = await tx.rows(SQL.line, store, LAPSE)
+    stored = await tx.rows(SQL.line, store, LAPSE, tx.grid[RELOCATE_AFTER])
     pairs = [(row[0], row[1]) for n, row in enumerate(stored) if n < MEASURED or row["due"]]
     each = await tx.in_each(partial(_measure, store=store, pairs=pairs))
     all_answered = len(each) == max(1, len(tx.grid.cells))
     sums: dict[tuple[int, int], list[int]] = defaultdict(lambda: [0, 0, 0])
-    for _, lacks in each.values():
+    lacking: dict[tuple[int, int], set[int]] = defaultdict(set)
+    for cell, (_, lacks) in each.items():
         for dataset, rule, *figures in lacks:
+            lacking[dataset, rule] |= {cell} if figures[0] > 0 else set()
             sums[dataset, rule] = [a + b for a, b in zip(sums[dataset, rule], figures, strict=True)]
     used, arriving, leaving = (sum(totals[n] for totals, _ in each.values()) for n in range(3))
     if not all_answered:
         used = max(used, known.limit - (await space.free_at(tx, [store]))[store])
     rows, changed, ended, measured = [], [], [], set(pairs)
     for row in (_Row(*row[:-1]) for row in stored):
-        files, needs, wanted = sums[row[:2]] if row[:2] in measured else (row.files, row.needs, True)
-        if not all_answered:
-            files, needs, wanted = max(files, row.files), max(needs, row.needs), True
-        if row.lapsed or not wanted or (all_answered and not files):
+        (files, needs, wanted), cells = sums[row[:2]], lacking[row[:2]]
+        if row[:2] not in measured or not each.keys() >= set(row.cells):
+            files, needs, wanted, cells = max(files, row.files), max(needs, row.needs), True, cells | set(row.cells)
+        if row.lapsed or not wanted or not files:
             ended.append(row)
             continue
-        rows.append(new := row._replace(files=files, needs=needs))
+        stalled = row.stalled and files >= row.files
+        rows.append(new := row._replace(files=files, needs=needs, cells=sorted(cells), stalled=stalled))
         changed += [new] if new != row else []
     places = _places(rows, tx.grid[RELOCATE_AFTER])
     free = known.limit - used
@@ -172,6 +182,7 @@ def _places(rows: list[_Row], patience: timedelta | None) -> list[Place]:
             max(row.needs for row in own),
             min((row.granted for row in own if row.granted is not None), default=None),
             patience is None or any(row.idle < patience for row in own),
+            {row.stalled for row in own if row.granted is not None} == {True},
         )
         for dataset, own in alike.items()
     ]

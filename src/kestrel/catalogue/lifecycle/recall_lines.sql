@@ -6,7 +6,8 @@ INSERT INTO recall_turns AS t (store, dataset, rule, since, ends)
 SELECT * FROM unnest($1::int[], $2::bigint[], $3::bigint[], $4::timestamptz[], $5::timestamptz[])
 ON CONFLICT (store, dataset, rule) DO UPDATE SET asked_at = excluded.asked_at, ends = excluded.ends, ended = false,
     entered_at = CASE WHEN t.ended THEN excluded.entered_at ELSE t.entered_at END,
-    granted_at = CASE WHEN NOT t.ended THEN t.granted_at END, needs = CASE WHEN NOT t.ended THEN t.needs END;
+    granted_at = CASE WHEN NOT t.ended THEN t.granted_at END, needs = CASE WHEN NOT t.ended THEN t.needs END,
+    cells = CASE WHEN t.ended THEN '{}' ELSE t.cells END;
 
 -- name: stores
 SELECT id FROM stores s WHERE (SELECT true FROM recall_turns WHERE store = s.id AND NOT ended LIMIT 1);
@@ -15,11 +16,13 @@ SELECT id FROM stores s WHERE (SELECT true FROM recall_turns WHERE store = s.id 
 SELECT DISTINCT store FROM recall_turns WHERE rule = $1 AND NOT ended;
 
 -- name: line
-SELECT dataset, rule, files, coalesce(needs, 0), extract(epoch FROM granted_at)::float8,
+SELECT dataset, rule, files, coalesce(needs, 0), cells, extract(epoch FROM granted_at)::float8,
     catalogue_now() - greatest(entered_at, (SELECT moved_at FROM recall_lines WHERE store = $1)),
-    asked_at < catalogue_now() - $2::interval,
-    needs IS NULL OR granted_at IS NOT NULL OR asked_at > catalogue_now() - interval '2s' AS due
-FROM recall_turns WHERE store = $1 AND NOT ended ORDER BY since, rule, dataset;
+    stalled, asked_at < catalogue_now() - $2::interval,
+    needs IS NULL OR (granted_at IS NOT NULL AND NOT stalled) OR asked_at > catalogue_now() - interval '2s' AS due
+FROM recall_turns,
+    LATERAL (SELECT (granted_at IS NOT NULL AND coalesce(advanced_at, granted_at) < catalogue_now() - $3::interval) IS TRUE) s (stalled)
+WHERE store = $1 AND NOT ended ORDER BY since, rule, dataset;
 
 -- name: measure
 -- In one snapshot: the bytes that are used, arriving and leaving, and what each dataset lacks and whether its rule is
@@ -46,8 +49,10 @@ SELECT coalesce(sum(bytes), 0)::bigint FROM (
     WHERE store = $1 AND granted_at IS NOT NULL GROUP BY dataset) each;
 
 -- name: measured
-UPDATE recall_turns t SET files = new.files, needs = new.needs
-FROM unnest($1::int[], $2::bigint[], $3::bigint[], $4::bigint[], $5::bigint[]) new (store, dataset, rule, files, needs)
+UPDATE recall_turns t SET files = new.files, needs = new.needs, cells = string_to_array(new.cells, ' ')::int[],
+    advanced_at = CASE WHEN new.files < t.files THEN catalogue_now() ELSE t.advanced_at END
+FROM unnest($1::int[], $2::bigint[], $3::bigint[], $4::bigint[], $5::bigint[], $6::text[])
+    new (store, dataset, rule, files, needs, cells)
 WHERE (t.store, t.dataset, t.rule) = (new.store, new.dataset, new.rule);
 
 -- name: end
@@ -55,15 +60,18 @@ UPDATE recall_turns t SET ended = true FROM unnest($1::int[], $2::bigint[], $3::
 WHERE (t.store, t.dataset, t.rule) = (done.store, done.dataset, done.rule);
 
 -- name: grant
-UPDATE recall_turns t SET granted_at = catalogue_now(), reserved = new.bytes
+-- The time for which the line has stood still counts against it, or each dataset of a failing tape would hold it anew.
+UPDATE recall_turns t SET granted_at = catalogue_now(), reserved = new.bytes,
+    advanced_at = greatest(entered_at, (SELECT moved_at FROM recall_lines WHERE store = t.store))
 FROM unnest($1::int[], $2::bigint[], $3::bigint[]) new (store, dataset, bytes)
 WHERE (t.store, t.dataset) = (new.store, new.dataset) AND NOT ended;
 
 -- name: note_room
 -- The line has moved if a dataset has begun in its turn, or there is more room than at any look since the last began.
+-- $5 is the room before this look's grants, and $2 after them.
 INSERT INTO recall_lines AS l (store, most_room) VALUES ($1, $2)
 ON CONFLICT (store) DO UPDATE SET most_room = excluded.most_room,
-    moved_at = CASE WHEN $4 OR excluded.most_room > l.most_room THEN excluded.moved_at ELSE l.moved_at END
+    moved_at = CASE WHEN $4 OR $5::bigint > l.most_room THEN excluded.moved_at ELSE l.moved_at END
 WHERE $3 OR excluded.most_room > l.most_room;
 
 -- name: dissolve

@@ -29,10 +29,15 @@ class Dataset(NamedTuple):
     beneath: bool  # The rule is on it, or above it.
 
 
+async def all_datasets(tx: Tx, copies: Collection[tuple[int | None, File]]) -> dict[tuple[int | None, int], Dataset]:
+    """Those of the files, by rule and dataset."""
+    pairs = {(rule, dataset) for rule, file in copies for dataset in file.datasets}
+    return {(rule, row[0]): Dataset(*row) for rule, *row in await tx.for_all(SQL.datasets, pairs)}
+
+
 async def datasets_of(tx: Tx, copies: Collection[tuple[int | None, File]]) -> dict[tuple[int | None, int], Dataset]:
     """By rule and file: its oldest dataset beneath the rule, or else its oldest, if it has any."""
-    pairs = {(rule, dataset) for rule, file in copies for dataset in file.datasets}
-    known = {(rule, row[0]): Dataset(*row) for rule, *row in await tx.for_all(SQL.datasets, pairs)}
+    known = await all_datasets(tx, copies)
     return {
         (rule, file.id): min(candidates, key=lambda one: (not one.beneath, one.id))
         for rule, file in copies

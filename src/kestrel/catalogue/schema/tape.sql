@@ -14,6 +14,8 @@ CREATE TABLE recall_turns (
     files      bigint NOT NULL DEFAULT 0,  -- With `needs`, what it lacked at the last look.
     needs      bigint,
     ended      boolean NOT NULL DEFAULT false,
+    advanced_at timestamptz,  -- When it last gained a file. Until then, when the line last moved before its grant.
+    cells      integer[] NOT NULL DEFAULT '{}',  -- In which it lacked files at the last look.
     PRIMARY KEY (store, dataset, rule)
 ) WITH (fillfactor = 70);
 CREATE INDEX recall_turns_open ON recall_turns (store, since) WHERE NOT ended;

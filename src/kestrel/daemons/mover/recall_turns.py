@@ -11,6 +11,7 @@ from kestrel.daemons.mover.room import Room
 from kestrel.decisions.scheduling.flows import Backlog
 from kestrel.decisions.scheduling.recall_order import Verdict
 from kestrel.model.files import File
+from kestrel.model.stores import Store
 from kestrel.model.tasks import Later, Urgency
 from kestrel.model.transfers import Reserved, Ticket
 from kestrel.runner.batcher import Batcher
@@ -20,7 +21,6 @@ from kestrel.runner.context import Context
 GATHERING, LONGEST_GATHERING = 0.25, 5.0
 SOONEST, LATEST = 0.5, 60.0  # Seconds until a dataset that waits asks again.
 RENEW_EVERY = 60.0
-UNDECIDED = Later("Its dataset has yet to get a place among the recalls.", delay=1)
 
 
 class RecallTurns:
@@ -47,7 +47,10 @@ class RecallTurns:
     async def ask(
         self, wanted: list[tuple[Ticket, File]], entered: asyncio.Future[None]
     ) -> tuple[dict[int, Later], set[Wish]]:
-        """For files of one flow: why some must wait, and the datasets that have their room."""
+        """For files of one flow: why some must wait, and the datasets that may go.
+
+        A file waits only if it has a dataset in the line, and none that may go.
+        """
         store = self._db.grid.stores.get(wanted[0][0].store) if wanted else None
         if not store or store.limit is None or store.tape:
             return {}, set()
@@ -58,24 +61,27 @@ class RecallTurns:
             wishes := await self._db.read(partial(recall_lines.wishes, rule=ticket.rule, store=store.id, files=files))
         ):
             return {}, set()
-        await self._enter(asked := set(wishes.values()))
+        await self._enter(asked := {one for own in wishes.values() for one in own})
         entered.set_result(None)
         company = [one for one, bound_for in self._approaching.items() if bound_for == store.id]
         await asyncio.sleep(GATHERING)
         await asyncio.wait(company, timeout=LONGEST_GATHERING)
         turns = await self._review(store.id)
         going = {one for one in asked if (turn := turns.get(one.dataset)) and turn.verdict is Verdict.GO}
-        waiting = list(asked - going)
-        reasons = await asyncio.gather(*(self._why_not(ticket, one, turns.get(one.dataset)) for one in waiting))
+        held = {
+            file: min(lined, key=lambda id_: (turns[id_].verdict is Verdict.FULL, turns[id_].ahead, id_))
+            for file, own in wishes.items()
+            if going.isdisjoint(own) and (lined := [one.dataset for one in own if one.dataset in turns])
+        }
+        waiting = list(set(held.values()))
+        reasons = await asyncio.gather(*(self._why_not(ticket, store, id_, turns[id_]) for id_ in waiting))
         why = dict(zip(waiting, reasons, strict=True))
-        return {file: why[one] for file, one in wishes.items() if one in why}, going
+        return {file: why[dataset] for file, dataset in held.items()}, going
 
-    async def _why_not(self, ticket: Ticket, wish: Wish, turn: Turn | None) -> Later:
-        if not turn or not (store := self._db.grid.stores.get(wish.store)):
-            return UNDECIDED
+    async def _why_not(self, ticket: Ticket, store: Store, dataset: int, turn: Turn) -> Later:
         if turn.verdict is Verdict.FULL or (store.cache and not turn.ahead):
             others = reserved.bytes if store.cache and (reserved := self.reserved_at(store.id)) else 0
-            refusal = await self._room.ask(ticket, -wish.dataset, turn.needs + others)
+            refusal = await self._room.ask(ticket, -dataset, turn.needs + others)
             if turn.verdict is Verdict.FULL:
                 return refusal
         return Later(f"Its dataset waits for room at {store.name}.", delay=min(LATEST, SOONEST * (1 + turn.ahead)))
@@ -87,7 +93,7 @@ class RecallTurns:
     def _review(self, store: int) -> asyncio.Future[dict[int, Turn]]:
         async def review(askers: list[None]) -> list[dict[int, Turn]]:
             turns = await self._db.cell(0).run(partial(recall_lines.review, store=store))
-            going = {dataset: turn.needs for dataset, turn in turns.items() if turn.verdict is Verdict.GO}
+            going = {dataset: turn.needs for dataset, turn in turns.items() if turn.reserves}
             waiting = (
                 (rule, id_) for id_, turn in turns.items() if turn.verdict is Verdict.WAIT for rule in turn.rules
             )
@@ -99,7 +105,7 @@ class RecallTurns:
         return self._reviews[store](None)
 
     async def renew(self, recalling: Iterable[Wish]) -> None:
-        """A dataset keeps its room for however long the tape takes."""
+        """A dataset keeps its place for however long the tape takes."""
         if asked := set(recalling):
             await self._enter(asked)
 

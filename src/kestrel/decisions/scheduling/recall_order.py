@@ -6,7 +6,7 @@ from typing import NamedTuple
 
 
 class Verdict(Enum):
-    GO = auto()  # Its room is reserved.
+    GO = auto()  # Its room is reserved, unless it has stalled.
     WAIT = auto()
     FULL = auto()  # Nothing suggests that it will fit, so it holds up no other.
 
@@ -18,6 +18,7 @@ class Place(NamedTuple):
     needs: int  # Its bytes that are yet to arrive.
     granted: float | None  # When its room was reserved.
     patient: bool = True  # It has not waited too long while the line stood still.
+    stalled: bool = False  # It was granted, and has gained no file for too long. It holds up nothing until it does.
 
 
 class Space(NamedTuple):
@@ -32,10 +33,12 @@ def unreserved(line: Iterable[Place], space: Space) -> int:
 
 
 def decide(line: Sequence[Place], space: Space) -> dict[int, Verdict]:
-    """The line is oldest first. Invariant: all that may go fit together, or only one goes.
+    """The line is oldest first. Invariant: all that go with room reserved fit together, or only one goes.
 
     Uploads and repairs may take reserved room. Then the datasets that began last wait again.
+    One that has stalled tries on in the room that the others leave.
     """
+    stalled, line = [one for one in line if one.stalled], [one for one in line if not one.stalled]
     verdicts: dict[int, Verdict] = {}
     begun = sorted((one for one in line if one.granted is not None), key=lambda one: one.granted or 0)
     left = space.free + space.arriving
@@ -53,6 +56,9 @@ def decide(line: Sequence[Place], space: Space) -> dict[int, Verdict]:
             verdicts[one.dataset], blocked = Verdict.WAIT, True
         else:
             verdicts[one.dataset] = Verdict.FULL
+    for one in stalled:
+        hope = Verdict.WAIT if one.needs <= space.free else Verdict.FULL
+        verdicts[one.dataset] = Verdict.GO if one.needs <= left else hope
     return verdicts
 
 
