@@ -59,7 +59,6 @@ STORE_CASES = {
     "failed_test": (None, "It gave other bytes."),
     "readers": ((READER,), ()),
     "read_urls": ((DOOR,), ()),
-    "tls_doors": ((DOOR,), ()),
     "settling": (parse_duration("1min"), parse_duration("1h")),
     "sync": ("trusted", None),
     "seal": (None, "copy"),

@@ -67,7 +67,6 @@ WITHOUT_ITEMS = {
     "reader_trials.step": "stores, side by side",
     "overlaps.step": "stores",
     "scratch.step": "pages of a walk, whose orders the steps of erasure then take",
-    "doors.watch": "stores, side by side",
     "plain_redirects.step": "stores, side by side",
     "era_signs.leave": "stores, side by side",
     "era_signs.look": "a few stores, side by side",

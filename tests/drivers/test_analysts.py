@@ -21,7 +21,7 @@ CLUSTER = {"grid": '[stores.HOME]\n[accounts.root]\nscopes = ["demo"]\nquotas = 
 GUARD = Path(field.__file__).with_name("loopback_only")
 PROGRAMS = (
     *("uproot==5.7.10", "fsspec-xrootd==0.5.5", "xrootd==6.2.3", "rucio-clients==41.5.1"),
-    *("snakemake", "click", "msgspec", "pycurl", "pyjwt", "peewee", "tornado"),
+    *("snakemake", "click", "msgspec", "pycurl", "pyjwt", "peewee", "tornado", "aiohttp"),
 )
 ALONE = ("coffea==2026.9.0", "rucio-jupyterlab==41.0.0", "snakemake-storage-plugin-rucio==0.6.0")
 # Takes one module of a package, whose __init__ needs much that is not under test.
@@ -98,8 +98,18 @@ def urls(cluster, scheme):
     return cluster.cli("replica", "urls", "demo:run", "--scheme", scheme).stdout.split()
 
 
-def test_uproot_reads_the_signed_urls_of_a_door_that_insists_on_tls(cluster, site, analyse):
+def test_uproot_reads_signed_urls_over_https(cluster, site, analyse):
+    signed = dict.fromkeys(urls(cluster, "https"), "Events")
+    trust = f"import os; os.environ['SSL_CERT_FILE'] = '{cluster.ca_file}'"
+    assert analyse(trust, "import uproot", f"int(sum(uproot.concatenate({signed})['x']))") == 9900
+
+
+def test_only_the_operators_word_gives_uproot_a_plain_root_url(cluster, site, analyse):
+    """What a door says of itself in the clear, anyone on the path can say."""
+    assert [url[:8] for url in urls(cluster, "root")] == ["roots://"] * 2
+    cluster.cli("store", "set", "XROOTD", "--attribute", "without_tls=true")
     signed = urls(cluster, "root")
+    cluster.cli("store", "set", "XROOTD", "--attribute", "without_tls=false")
     assert [url[:7] for url in signed] == ["root://"] * 2
     assert analyse("import uproot", f"int(sum(uproot.concatenate({dict.fromkeys(signed, 'Events')})['x']))") == 9900
     assert all(url.startswith("roots://") and xrdcp(url).stdout.startswith(b"root") for url in urls(cluster, "roots"))
@@ -175,3 +185,8 @@ def test_an_older_client_of_rucios_uploads_and_downloads(cluster, site, job, tmp
         assert [one.states[store] for one in cluster.client.replicas(f"demo:d{path.name}")] == ["AVAILABLE"]
         job(packages, packages / "bin/rucio", "download", "--dir", tmp_path / "got", f"demo:d{path.name}")
         assert (tmp_path / f"got/d{path.name}" / path.name).read_bytes() == data
+
+
+def test_a_token_counts_only_its_own_stores_files(cluster, site):
+    cluster.cli("store", "set", "XROOTD", "--attribute", "HOME=true")
+    assert "HOME has none" in cluster.cli("replica", "token", "demo:run", "--at", "HOME", check=False).stderr

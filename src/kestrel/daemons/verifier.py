@@ -25,7 +25,7 @@ from kestrel.runner.worker import Worker, looker
 from kestrel.storage.driver import Facts
 from kestrel.storage.errors import Failure, StorageError
 from kestrel.storage.tape import Locality
-from kestrel.verification import doors, early_bytes, plain_redirects, unseen_cuts
+from kestrel.verification import early_bytes, plain_redirects, unseen_cuts
 from kestrel.verification.abilities import Trials
 from kestrel.verification.checks import MISSING, facts_of, fault_in, fault_of, size_of, vouched, worth_reading
 from kestrel.verification.long_readings import LongReadings
@@ -432,7 +432,6 @@ async def main(context: Context) -> None:
     verifier = Verifier(context)
     checker = UploadChecker(context, verifier.recalls)
     await together(
-        context.repeat(partial(doors.watch, context), every=doors.EVERY),
         context.repeat(plain_redirects.Watch(context).step, every=plain_redirects.EVERY),
         Worker(context, Job.UPLOAD, checker.unclaimed, room=2000, sift=uploads.still_open).run(),
         Worker(context, Job.ARCHIVE, verifier.confirm_on_tape, room=2000, sift=uploads.still_unsafe).run(),

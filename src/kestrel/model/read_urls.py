@@ -61,11 +61,6 @@ def url_under(root: str, path: str) -> str:
     return root + (path if scheme_of(root) in (*XROOTD_SCHEMES, "file") else quote(path))
 
 
-def for_tokens(store: Store, root: str) -> str:
-    """The address under which a token may go. Either the door or the client insists on TLS."""
-    return root if root in store.tls_doors else secured(store, root)
-
-
 def secured(store: Store, url: str) -> str:
     """The same place in the scheme by which XRootD's client insists on TLS."""
     scheme = scheme_of(url)

@@ -118,7 +118,6 @@ class Store:
     marked_at: tuple[str, ...] = ()  # Behind a redirector: the marker's URLs at the data servers that have had it.
     unmarked: tuple[str, ...] = ()  # And at those that lack it now.
     read_urls: tuple[str, ...] = ()  # The same root in other schemes, for readers that ask for them.
-    tls_doors: tuple[str, ...] = ()  # Those of them that `verification.doors` has seen to insist on TLS.
     space_report: str | None = None  # The URL of its report of free space. None for the usual way of its kind.
     reported_capacity: int | None = None  # The free space in its last report, plus what Kestrel then had there.
     reported_at: datetime | None = None
@@ -164,7 +163,6 @@ class Store:
         object.__setattr__(self, "read_urls", tuple(self.read_urls))
         object.__setattr__(self, "readers", tuple(self.readers or ()))
         object.__setattr__(self, "reader_tests", self.reader_tests or {})
-        object.__setattr__(self, "tls_doors", tuple(self.tls_doors))
         object.__setattr__(self, "marked_at", tuple(self.marked_at))
         object.__setattr__(self, "moving_servers", tuple(self.moving_servers))
         object.__setattr__(self, "former_markers", tuple(self.former_markers))

@@ -48,7 +48,7 @@ def signed_like(url: str, call: Call, store: Store, path: str, seconds: float) -
     if scheme not in read_urls.XROOTD_SCHEMES:
         return read_urls.url_under(roots[0], path)
     token = call.context.signer().token(store, "read", [path], read_until(call, seconds))
-    return f"{read_urls.url_under(read_urls.for_tokens(store, roots[0]), path)}?authz=Bearer%20{token}"
+    return f"{read_urls.url_under(read_urls.secured(store, roots[0]), path)}?authz=Bearer%20{token}"
 
 
 def in_schemes(chooser: Chooser, schemes: list[str] | str) -> Chooser:

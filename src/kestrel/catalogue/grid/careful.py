@@ -61,7 +61,7 @@ def _attributes(ours: Mapping[str, str], theirs: Mapping[str, str]) -> dict[str,
 SIDES: dict[str, Side] = {
     **dict.fromkeys(("can_read", "can_write", "can_delete", "fresh_sums", "exclusive"), _both),
     **dict.fromkeys(("cache", "failed_test", "redirects_plain"), _either),
-    **dict.fromkeys(("readers", "read_urls", "tls_doors"), _common),
+    **dict.fromkeys(("readers", "read_urls"), _common),
     "settling": max,
     "sync": _sync,
     "seal": lambda ours, theirs: theirs if theirs is Seal.COPY else ours,
@@ -75,6 +75,7 @@ NEUTRAL = (
     *("draining", "heirs", "heirs_at", "rooted_at", "reopened_at", "adopts", "unsearched"),
     *("sick_reading_since", "sick_writing_since", "sickness", "full_until", "full_with", "full_limit"),
     *("reported_capacity", "reported_at", "report_problem", "report_stamp"),
+    "tls_doors",  # Only 0.6 reads it.
     # A restore takes the newest word on these.
     *("downtimes", "keys", "marker", "next_marker", "former_markers", "marked_at", "unmarked", "marker_since"),
 )
@@ -162,7 +163,7 @@ def _merged(ours: Store, row: Row, ids: Mapping[int, int]) -> Store:
 def _distrusted(store: Store) -> Store:
     attributes = {key: value for key, value in store.attributes.items() if key not in _GRANTING}
     store = replace(store, fresh_sums=False, exclusive=store.exclusive and False, sync=_sync(store.sync, None))
-    return stores.untried(replace(store, readers=(), tls_doors=(), attributes=attributes))
+    return stores.untried(replace(store, readers=(), attributes=attributes))
 
 
 async def _save(tx: Tx, held: Mapping[str, Store], careful: list[Store]) -> dict[str, str]:

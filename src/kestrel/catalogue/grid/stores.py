@@ -111,13 +111,6 @@ async def note_test(tx: Tx, tested: Store, failure: str | None) -> None:
             await note_redirects(tx, tested, plain=False)
 
 
-async def note_doors(tx: Tx, tried: Store, insisting: Mapping[str, bool]) -> None:
-    """Whether each of these read addresses insists on TLS."""
-    if now := (await hold(tx)).get(tried.name):
-        doors = tuple(url for url in now.read_urls if insisting.get(url, url in now.tls_doors))
-        await save(tx, {tried.name: {"tls_doors": doors}})
-
-
 async def note_abilities(tx: Tx, tried: Store, found: Abilities) -> None:
     if (now := (await hold(tx)).get(tried.name)) and now.dialect == tried.dialect:
         await save(tx, {tried.name: found._asdict()})
@@ -164,7 +157,6 @@ async def save(tx: Tx, changes: Mapping[str, Mapping[str, Any]]) -> dict[str, St
     await tx.for_all(SQL.save, map(_columns, changed))
     await tx.for_all(SQL.save_dialect, [(store.id, store.token_base, store.failed_test) for store in changed])
     await tx.for_all(SQL.save_readers, [(s.id, " ".join(s.readers), json.dumps(s.reader_tests)) for s in changed])
-    await tx.for_all(SQL.save_doors, [(store.id, " ".join(store.tls_doors)) for store in changed])
     await tx.for_all(SQL.save_keys, [(store.id, store.keys and store.keys.packed()) for store in changed])
     await tx.for_all(SQL.save_sealing, map(_sealing, changed))
     mended = (one for one in changed if one.redirects_plain and (may_go_plain(one) or _is_another(old[one.name], one)))

@@ -87,7 +87,7 @@ CREATE TABLE stores (
     sync_problem       text,
     readers            text[],  -- The URLs of the readers at its site.
     reader_tests       jsonb,  -- By reader: what its last trial found wrong, or '' if it passed.
-    tls_doors          text[] NOT NULL DEFAULT '{}'  -- Those of its read addresses that insist on TLS.
+    tls_doors          text[] NOT NULL DEFAULT '{}'  -- Only 0.6 reads it.
 );
 
 CREATE TABLE restores (

@@ -63,7 +63,7 @@ def urls(dids: tuple[Did, ...], schemes: tuple[str, ...], where: str | None, sit
 def token(dids: tuple[Did, ...], store: str) -> None:
     """Print one token that reads all these files at a store, under their unsigned URLs.
 
-    Give it to a job as BEARER_TOKEN. For more than a few dozen files, it opens the folders in which they lie.
+    Give it to a job as BEARER_TOKEN. It has room for a few dozen files.
     """
     for did in dids if len(dids) > 1 else ():
         connect().get(route("dids", *did))

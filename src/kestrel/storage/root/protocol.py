@@ -17,7 +17,6 @@ LONGEST = 1 << 16  # Bytes, of what follows.
 WANT_TLS = 0x02 | 0x04  # A client's flags: it can, and it insists.
 HAS_TLS, GOES_TO_TLS, IS_SERVER = 0x8000_0000, 0x4000_0000, 0x1
 IS_MANAGER = 0x2
-DEMANDS_TLS = 0x0400_0000 | 0x0800_0000  # For the login, or for all after it. Either way no path goes in the clear.
 IS_GO_BETWEEN = 0x200 | 0x80  # A proxy or a cache.
 OPENING = struct.Struct(">2xH")  # How a file is opened:
 AS_NEW, FOR_READING, FOR_UPDATE, WITH_STATUS = 0x8, 0x10, 0x20, 0x400

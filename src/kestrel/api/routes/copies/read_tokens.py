@@ -1,4 +1,4 @@
-"""One token with which a job reads a whole dataset at a store, under the unsigned URLs of its files."""
+"""One token with which a job reads a few dozen files at a store, under the unsigned URLs of its files."""
 
 import math
 from datetime import UTC, datetime
@@ -27,7 +27,7 @@ class ReadToken(msgspec.Struct):
     until: str
     files: int
     missing: int  # Files that the store does not have.
-    exact: bool  # Otherwise it opens the folders in which they lie.
+    exact: bool = True  # It opens those files, and nothing else.
 
 
 @route("POST", "/v1/downloads/token", Who.USER, unbounded=True)
@@ -37,17 +37,17 @@ async def make_read_token(call: Call, body: Reading) -> ReadToken:
     if is_s3(store) or store.tape or store.redirects_plain:
         why = "takes no tokens" if is_s3(store) else "is a tape" if store.tape else "redirects to plain http"
         raise UnsupportedOperation(f"{store.name} {why}. Use `kestrel replica urls`, or kestrel:// URLs.")
-    scopes, files, missing = ReadScopes(store, scope_root(store)), 0, 0
+    scopes, files, missing = ReadScopes(scope_root(store)), 0, 0
     found = await sources.find(call, map(parse_did, body.dids))
-    async for page in sources.Chooser(call, store.name, None).pages(found):
+    async for page in sources.Chooser(call, f"rse={store.name}", None).pages(found):
         for file, chosen in page:
             if chosen and not can_be_lent(store, chosen[0].path):
                 raise UnsupportedOperation(f"No token can name the path of {file.scope}:{file.name} at {store.name}.")
             if chosen:
-                scopes.add(chosen[0].path, file.bytes, file.adler32)
+                scopes.add(chosen[0].path)
             files, missing = files + bool(chosen), missing + (not chosen)
     if not files:
         raise ReplicaNotFound(f"{store.name} has none of these files, or cannot be read now.")
     until = sources.read_until(call, math.inf)
     token = call.context.signer().token(store, "read", sorted(scopes.paths), until)
-    return ReadToken(token, datetime.fromtimestamp(int(until), UTC).isoformat(), files, missing, scopes.exact)
+    return ReadToken(token, datetime.fromtimestamp(int(until), UTC).isoformat(), files, missing)

@@ -9,10 +9,8 @@ from kestrel.api.table import ONLY_CHECKS, Input, Who, route
 from kestrel.catalogue.grid import stores
 from kestrel.decisions.stores.store_habits import needs_trial
 from kestrel.model.errors import Conflict
-from kestrel.model.read_urls import scheme_of
 from kestrel.model.stores import Store
 from kestrel.storage.errors import Failure, OffMarker, StorageError
-from kestrel.verification import doors
 
 
 class Trial(Input):
@@ -49,23 +47,7 @@ async def try_store(call: Call, rse: str, body: Trial) -> list[Outcome]:
     if found:
         await call.change_grid(lambda tx: stores.note_abilities(tx, store, found))
     marker = Outcome("marker", str(lacking) if lacking else None)
-    return [*(Outcome(*check) for check in checks), *await _try_doors(call, store), marker]
-
-
-async def _try_doors(call: Call, store: Store) -> list[Outcome]:
-    """A door that does not insist on TLS is no failure: its URLs are signed as roots://."""
-    problems = {door: await doors.problem_of(store, door) for door in doors.to_try(store)}
-    if problems or store.tls_doors:
-        insisting = {door: not problem for door, problem in problems.items()}
-        await call.change_grid(lambda tx: stores.note_doors(tx, store, insisting))
-    return [
-        Outcome(
-            f"{scheme_of(door)}:// for ROOT and uproot",
-            None,
-            problem and f"{problem}. So its URLs are signed as {scheme_of(door)}s://, which they cannot open",
-        )
-        for door, problem in problems.items()
-    ]
+    return [*(Outcome(*check) for check in checks), marker]
 
 
 async def _with_marker(call: Call, store: Store) -> tuple[Store, StorageError | None]:
