@@ -1,5 +1,6 @@
 """Callers that never repeat a call see none fail, whatever one part does."""
 
+import asyncio
 import signal
 import subprocess
 import sys
@@ -15,6 +16,9 @@ import psycopg
 import pytest
 
 from kestrel.decisions.nodes import marks
+from kestrel.launcher.ha import switch_over
+from kestrel.launcher.ha.consensus import Consensus
+from kestrel.launcher.planning.plan import Plan
 from kestrel.launcher.processes.ports import free_ports
 from tests.support.api import Http
 from tests.support.cluster import wait_until
@@ -117,6 +121,30 @@ def test_no_call_fails_in_a_switch_over_or_when_the_nodes_are_restarted(cluster)
     assert cluster.log(f"{standby}-watchdog").count("hands over") == handed_over + 1
     assert nodes.settle()[0] != standby
     assert "no replicated catalogue node of cell 1" in cluster.cli("switch-over", "--cell", "1", check=False).stderr
+
+
+def test_a_primary_keeps_its_role_while_patroni_is_paused(cluster):
+    def patronictl(word):
+        config = cluster.dir / f"{primary}.patroni.yml"
+        argv = [sys.executable, "-c", "from patroni.ctl import ctl; ctl()", "-c", config, word, "--wait"]
+        subprocess.run(argv, check=True, capture_output=True)
+
+    async def hand_over():
+        node = Plan.load(cluster.directory).groups(cluster.directory)[0].nodes[primary]
+        async with node.session() as session:
+            return await switch_over.hand_over(node, Consensus(session, node.group))
+
+    primary, _, _ = (nodes := Nodes(cluster)).settle()
+    patronictl("pause")
+    try:
+        with callers(cluster, cluster.url):
+            for command in ["switch-over"], ["restart", f"{primary}-patroni"]:
+                refused = cluster.cli(*command, check=False)
+                assert refused.returncode and "Patroni is paused" in refused.stderr
+            assert not asyncio.run(hand_over())  # As when its machine stops.
+    finally:
+        patronictl("resume")
+    assert nodes.settle()[0] == primary
 
 
 @contextmanager
