@@ -26,6 +26,7 @@ def skipping(file: str, condition: str, caught_by: str) -> Mutation:
 DOOMING = "decisions/deletion/dooming.py"
 TEMPORARY = "decisions/deletion/temporary.py"
 ON_RECALL = "transfers/test_carousels.py::test_the_recall_counts_only_if_nothing_has_come_between"
+IN_PLACE_OF_TAPE = "transfers/test_carousels.py::test_a_carousels_copy_does_not_stay_in_place_of_the_one_on_tape"
 OF_COMPLETION = "cells/test_completion.py::test_"
 OF_DOOMING = "unit/test_dooming.py::test_"
 OF_DIRECTORY = "cells/test_directory.py::test_"
@@ -183,6 +184,16 @@ MUTATIONS = {
         "catalogue/policy/former_locks.py",
         "rule in self._had_come_back",
         "catalogue/test_undo_model.py::test_a_moving_rule_keeps_its_old_copy_however_often_it_is_erased_and_comes_back",
+    ),
+    "tape-beside-carousel": skipping(DOOMING, "store.tape and wants.passing", IN_PLACE_OF_TAPE),
+    "carousel-gives-way": Mutation(
+        "decisions/deletion/passing.py", "for store in released:", "for store in ():", IN_PLACE_OF_TAPE
+    ),
+    "campaign-passes-over": skipping(
+        "catalogue/erasure/campaigns.py",
+        "in_force.get(id_)",
+        "catalogue/test_what_keeps_and_takes.py::"
+        "test_a_campaign_passes_over_a_dataset_whose_owner_has_said_delete_after",
     ),
     "kept-until-met-again": skipping(
         DOOMING,

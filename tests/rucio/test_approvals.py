@@ -150,6 +150,12 @@ def test_any_rule_may_ask_and_a_faulty_one_is_refused_at_once(cluster, people, d
         cluster.client.add_rule(f"mei:{data['name']}", sentence="one copy at B, delete after 9 days", ask_approval=True)
 
 
+def test_the_dry_run_of_a_waiting_rule_names_the_erasure_of_its_data(cluster, data):
+    cluster.cli("dataset", "lifetime", did := f"mei:{data['name']}", "30d", "--yes")
+    notes = cluster.client.add_rule(did, where="B", account="boss", ask_approval=True, dry_run=True).notes
+    assert ["does NOT hold" in note for note in notes if "ERASED" in note] == [True]
+
+
 def test_a_repeat_with_the_same_id_makes_one_rule_before_and_after_the_approval(cluster, data):
     def ask(**more):
         terms = {"where": "B", "account": "mei", "ask_approval": True, "id": id_} | more

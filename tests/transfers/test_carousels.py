@@ -11,8 +11,9 @@ from kestrel.catalogue.lifecycle import deletion, replicas, reports
 from kestrel.catalogue.lifecycle.carousel_turns import HELD
 from kestrel.catalogue.names import dids
 from kestrel.catalogue.policy import carousels
-from kestrel.daemons import evaluator, mover
+from kestrel.daemons import evaluator, mover, reaper
 from kestrel.decisions.deletion.dooming import Intent, Unvouched, Warrant
+from kestrel.decisions.deletion.sparing import spare
 from kestrel.decisions.reports.carousel_end import Course, seconds_left
 from kestrel.model.carousels import ACTIVITY
 from kestrel.model.files import DidKind, ReplicaState
@@ -243,6 +244,38 @@ async def test_a_copy_counts_against_the_disk_until_it_has_mended_the_tapes(rig)
         await rig.change("T", can_write=True)
         await until(rig, done=1, ready=1)
     assert set(rig.on_disk("a-0")) == {"T"}
+
+
+@pytest.mark.parametrize("other", ["ends in its turn", "is never met"])
+async def test_a_carousels_copy_does_not_stay_in_place_of_the_one_on_tape(rig, other):
+    await rig.set("upload.keep", "0s")
+    await rig.fill("a", "T", 1)
+    async with rig.running():
+        await rig.until_state(rule := await rig.add_rule("a", "T"))
+    if other == "is never met":
+        await rig.remove_rule(rule)
+        rule = await rig.add_rule("a", "C")
+        await rig.change("C", can_write=False)
+        await rig.evaluate()
+    await begin(rig, 100, "a")
+    async with rig.running(evaluator, mover):
+        await until(rig, ready=1)
+    if other == "ends in its turn":
+        await rig.remove_rule(rule)
+    await rig.evaluate()
+    async with rig.running(reaper):
+        await rig.until("SELECT count(*) = 0 FROM tasks WHERE job = 'reap' AND error IS NULL")
+    assert set(rig.on_disk("a-0")) == {"B", "T"}
+    await free(rig, "a")
+    async with rig.running(evaluator):
+        await rig.until("SELECT NOT EXISTS (SELECT FROM locks WHERE store = $1)", rig.store("B").id)
+    if other == "is never met":
+        await rig.remove_rule(rule)
+    await rig.evaluate()
+    assert [one.store for one in spare(await rig.file("a-0"))] == [rig.store("B").id]
+    async with rig.running():
+        await until(rig, state="done")
+        await rig.until_on_disk("a-0", "T")
 
 
 @pytest.mark.parametrize("mended", [False, True])
