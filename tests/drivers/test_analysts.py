@@ -4,6 +4,7 @@ import json
 import os
 import shutil
 import subprocess
+import zlib
 from pathlib import Path
 from urllib.parse import urlsplit
 
@@ -13,7 +14,7 @@ import requests
 import kestrel
 from kestrel.launcher.planning.certificates import Authority
 from tests.support import field
-from tests.support.xrootd import running_xrootd, xrdcp
+from tests.support.xrootd import programs, running_xrootd, xrdcp
 
 pytestmark = pytest.mark.slow
 
@@ -190,3 +191,13 @@ def test_an_older_client_of_rucios_uploads_and_downloads(cluster, site, job, tmp
 def test_a_token_counts_only_its_own_stores_files(cluster, site):
     cluster.cli("store", "set", "XROOTD", "--attribute", "HOME=true")
     assert "HOME has none" in cluster.cli("replica", "token", "demo:run", "--at", "HOME", check=False).stderr
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="token-sums-other-paths")
+def test_a_token_has_no_other_file_summed(cluster, site):
+    site.plant("private", secret := b"The site's own.")
+    url = urlsplit(urls(cluster, "root")[0])
+    steps = f"stat {url.path[1:]}?{url.query}\nquery checksum /data/private?cks.type=cksum\nexit\n"
+    how = {"input": steps, "capture_output": True, "text": True, "timeout": 300}
+    done = subprocess.run([programs() / "xrdfs", f"roots://{url.netloc}"], **how)
+    assert f"{zlib.adler32(secret):08x}" not in done.stdout
