@@ -186,7 +186,7 @@ async def _apply(
         f"INSERT INTO migrations VALUES {rows}",
         f"SET LOCAL lock_timeout = '{wait}s'; SELECT pg_advisory_xact_lock({_SCHEMA_LOCK})",
     ]
-    if len(missing) < len(MIGRATIONS):
+    if missing[0] != MIGRATIONS[0]:
         message.append(_TURN_AWAY)
     for migration in missing:
         if migration.suffix == ".sql":
