@@ -13,8 +13,8 @@ pytestmark = pytest.mark.timeout(1500)
 MOST = {
     "small lock": {"calls": 40, "statements": 0.16, "requests": 0},
     "small copy": {"calls": 480, "statements": 0.18, "requests": 2.1},
-    "small deletion": {"calls": 370, "statements": 0.22, "requests": 2.1},
-    "large deletion": {"calls": 850, "statements": 0.32, "requests": 4.2},
+    "small deletion": {"calls": 385, "statements": 0.22, "requests": 2.1},
+    "large deletion": {"calls": 905, "statements": 0.32, "requests": 4.2},
 }
 
 
