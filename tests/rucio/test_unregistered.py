@@ -3,7 +3,7 @@
 import json
 import re
 import zlib
-from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
 from functools import partial
 
 import pytest
@@ -154,14 +154,21 @@ def test_the_right_figures_find_the_first_of_many_writes_and_the_others_stay(clu
 
 
 def test_thirteen_jobs_register_one_file_and_leave_one_copy(cluster, mei, new_file):
+    """All have written before any registers. For jobs that begin later, see the next test."""
     path = new_file()
     command = "--legacy", "upload", "--register-after-upload", "--rse", "GENEVA_DISK", "--scope", "mei", path
-    with ThreadPoolExecutor(13) as jobs:
-        outcomes = list(jobs.map(lambda _: mei.run(*command), range(13)))
-    assert any(one.returncode == 0 for one in outcomes)
-    for one in outcomes:  # As with Rucio, a job fails if another's file or rule is there first.
-        late = one.returncode in (16, 79) and re.search("already (exists|registered)|is available", one.stderr)
-        assert one.returncode == 0 or late, one.stderr
+    with ExitStack() as running:
+        jobs = [running.enter_context(mei.start_held(*command)) for _ in range(13)]
+        for job in jobs:
+            assert job.stdout.readline() == "written\n", job.stderr.read()
+        assert stored(cluster, "GENEVA_DISK", path) == [path.read_bytes()] * 13
+        for job in jobs:
+            job.stdin.close()
+        outcomes = [(job.stderr.read(), job.wait()) for job in jobs]
+    assert any(code == 0 for _, code in outcomes)
+    outcomes.append(((latecomer := mei.run(*command)).stderr, latecomer.returncode))
+    for said, code in outcomes:  # As with Rucio, a job fails if another's file or rule is there first.
+        assert code == 0 or (code in (16, 79) and re.search("already (exists|registered)", said)), said
     cluster.wait_until(lambda: stored(cluster, "GENEVA_DISK", path) == [path.read_bytes()])
 
 

@@ -25,6 +25,20 @@ while sys.stdin.buffer.peek():
     answers.flush()
 """
 
+# The command, which stops between writing a file and registering it until its input ends.
+_HELD = """
+import runpy, sys
+from rucio.client.uploadclient import UploadClient
+register = UploadClient._register_file
+def held(*arguments, **options):
+    print("written", flush=True)
+    sys.stdin.read()
+    return register(*arguments, **options)
+UploadClient._register_file = held
+del sys.argv[0]
+runpy.run_path(sys.argv[0], run_name="__main__")
+"""
+
 
 class RucioError(Exception):
     """Its text is the name of the client's exception, and then its message."""
@@ -65,6 +79,12 @@ class Rucio:
         return subprocess.Popen(
             command, env=self._environment, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True
         )
+
+    def start_held(self, *arguments):
+        """`upload --register-after-upload`. It prints "written", and registers once its input is closed."""
+        command = [sys.executable, "-c", _HELD, Path(sys.executable).with_name("rucio"), *map(str, arguments)]
+        pipes = dict.fromkeys(("stdin", "stdout", "stderr"), subprocess.PIPE)
+        return subprocess.Popen(command, env=self._environment, text=True, **pipes)
 
     def run(self, *arguments):
         command = [sys.executable, Path(sys.executable).with_name("rucio"), *map(str, arguments)]
