@@ -11,7 +11,7 @@ from kestrel.api.routes.names.did_metadata import NamedValues, change_many
 from kestrel.catalogue.admin import imported
 from kestrel.catalogue.admin.imported import Description
 from kestrel.catalogue.filling import fills
-from kestrel.catalogue.names import dids, listings, md5s, metadata, metadata_blocks, packed_search, search
+from kestrel.catalogue.names import descriptions, dids, listings, md5s, metadata, metadata_blocks, packed_search, search
 from kestrel.catalogue.names.search import Search
 from kestrel.catalogue.restoring import origins
 from kestrel.launcher.database.postgres import connected
@@ -248,3 +248,17 @@ async def test_a_bulk_change_locks_blocks_in_their_order_and_not_in_that_of_name
         free = await other.fetchval(lock, last >> metadata_blocks.BITS)
     await changing
     assert free == 1 and await sql(rig, "SELECT value FROM metadata") == [("new",)] * 2
+
+
+async def test_a_registration_brings_back_no_key_that_was_packed_when_it_was_removed(rig, twins):
+    def fill_in(**meta):
+        wanted = {did("f0"): descriptions.stated(meta)}
+        return rig.db.run(partial(descriptions.fill_in, wanted=wanted, author=rig.author))
+
+    await fill_in(packed=1, kept=1)
+    await pack_all(rig)
+    assert not await sql(rig, "SELECT FROM metadata")
+    await fill_in(loose=1)
+    await put(rig, file := twins[did("f0")], dict.fromkeys(["packed", "loose", "new"]))
+    await fill_in(packed=2, loose=2, kept=2, new=2)
+    assert await rig.db.read(partial(metadata.of, ids=[file.id])) == {file.id: {"kept": 1, "new": 2}}

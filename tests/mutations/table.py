@@ -2554,6 +2554,12 @@ MUTATIONS = {
         "if True",
         "rucio/test_registering_alike.py::test_a_registration_brings_back_no_key_that_was_removed",
     ),
+    "packed-keys-removal-is-forgotten": Mutation(
+        "catalogue/names/metadata.py",
+        "if (entry.id, key) in packed",
+        "if False",
+        "catalogue/test_packed_metadata.py::test_a_registration_brings_back_no_key_that_was_packed_when_it_was_removed",
+    ),
     "outdated-preview-acts": Mutation(
         "api/rules/previews.py",
         "if seen not in (None, now):",

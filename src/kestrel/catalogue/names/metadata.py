@@ -88,11 +88,11 @@ async def put(tx: Tx, entry: Entry, values: Mapping[str, object], author: Author
     rows = [(entry.id, key, encoded(key, values[key])) for key in sorted(values)]
     await tx.lock(Gate.METADATA, [entry.id])
     before = await tx.value(SQL.count, entry.id)
-    if is_file := entry.kind is DidKind.FILE:
-        await metadata_blocks.loosen(tx, {entry.id: values})
+    is_file = entry.kind is DidKind.FILE
+    packed = await metadata_blocks.loosen(tx, {entry.id: values}) if is_file else {}
     await tx.for_all(SQL.put, (row for row in rows if row[2] != "null"))
     if unset := [key for key, value in values.items() if value is None]:
-        await tx.execute(SQL.remove, entry.id, unset, is_file)
+        await tx.execute(SQL.remove, entry.id, unset, is_file, [key for key in unset if (entry.id, key) in packed])
     if (after := await tx.value(SQL.count, entry.id)) > before:
         check_count(after)
     await _offer(tx, entry.id, anew=False)

@@ -10,8 +10,9 @@ SELECT did, key, value::jsonb FROM unnest($1::bigint[], $2::text[], $3::text[]) 
 ON CONFLICT (did, key) DO UPDATE SET value = excluded.value;
 
 -- name: remove
+-- $4 has those that were packed, and so have no row.
 WITH gone AS (DELETE FROM metadata WHERE did = $1 AND key = ANY($2::text[]) RETURNING did, key)
-INSERT INTO removed_keys SELECT did, key FROM gone WHERE $3 ON CONFLICT DO NOTHING;
+INSERT INTO removed_keys SELECT did, key FROM gone WHERE $3 UNION SELECT $1, unnest($4::text[]) ON CONFLICT DO NOTHING;
 
 -- name: removed
 SELECT did, key FROM removed_keys WHERE did = ANY($1::bigint[]);

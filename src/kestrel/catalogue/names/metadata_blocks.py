@@ -91,16 +91,17 @@ async def reserve(tx: Tx, keys: Mapping[int, Collection[str]]) -> None:
     await tx.execute(SQL.reserve, list(blocks), list({key for own in keys.values() for key in own}))
 
 
-async def loosen(tx: Tx, keys: Mapping[int, Collection[str]]) -> None:
-    """Before these keys of these files are set or removed in `metadata`. Their values are gone from here on."""
+async def loosen(tx: Tx, keys: Mapping[int, Collection[str]]) -> Values:
+    """Before these keys of these files are set or removed in `metadata`. Returns their values, which are now gone."""
     if not (keys := {id_: own for id_, own in keys.items() if own}):
-        return
-    records = defaultdict(list)
-    for (id_, key), value in (await _take_out(tx, keys, keys)).items():
+        return {}
+    records, gone = defaultdict(list), await _take_out(tx, keys, keys)
+    for (id_, key), value in gone.items():
         if value.imported:
             records[id_].append(f'"{key}":{value.text}')
     await tx.for_all(SQL.keep_records, sorted((id_, f"{{{','.join(pairs)}}}") for id_, pairs in records.items()))
     tx.defer(SQL.queue, ((block,) for block in _blocks(keys)))
+    return gone
 
 
 async def forget(tx: Tx, files: Collection[int]) -> None:
