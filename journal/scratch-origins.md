@@ -26,12 +26,16 @@ could each leave a file only in scratch space, and so erase it, though its owner
 | It comes to a marked store in any other way | Not sent |
 | It loses its last copy outside, and has no record | Not sent |
 | It has no copy outside, and a lock of its owner's rule whose clause names only marked stores | Sent |
+| It loses the copy at its store with the longest time, and has no such lock | Not sent |
 | It leaves the marked stores | The row goes |
 
-A file with no record lay only there when the store was marked. The mark takes it, or marking a store would empty nothing.
+A file with no record came before the mark, or under 0.6. The mark took such files at first, which [lost some](bugs/mark-erases-what-0.6-left-there.md).
+Now it must be shown to have been sent: by such a lock, or by a whole history in which it was uploaded or registered at each store that has it, at no unmarked one, and not copied to them.
+A sweep records what it is shown. To note the marks of 0.6 in a migration, and doubt only their files, was not built: any record that went missing would again mean "erase".
 
 ## What it costs
 
 - One row for each file at a marked store. With no mark, `files.hold` does nothing more.
 - A file that its owner did not send stays until `held erase` or its scope's mark takes it. So does an upload whose guard copy outlasted the marking.
-- 0.6 kept no record. A file that it had left only in scratch space looks like one that was there first.
+- So does an upload that is older than `history.keep` when its store is marked, and one whose guard copy went to a mark with a longer time.
+- Each sweep reads the history of each file that lies only at marked stores and has no record.

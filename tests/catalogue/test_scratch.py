@@ -235,6 +235,79 @@ async def test_a_stores_mark_erases_only_what_the_owner_sent_there(rig, way):
         assert await after(rig, 2) == {"f": "window"}
 
 
+@pytest.mark.parametrize(
+    ("mover_is", "days", "goes"), [("stranger", 1, False), ("owner", 1, True), ("stranger", 3, True)]
+)
+async def test_only_its_owner_can_move_a_file_to_a_mark_with_a_shorter_time(rig, mover_is, days, goes):
+    bob = await second_account(rig)
+    await rig.set("erasure.scratch", f"store:A=3d store:B={days}d")
+    await rig.upload("f", "A")
+    rule = await add_as(rig, 1 if mover_is == "owner" else bob.account, "f", "B")
+    async with rig.running():
+        await rig.until_on_disk("f", "B")
+    await rig.db.run(partial(remove_rule, uuid=rule, author=Author(1, admin=True)))
+    assert await after(rig, 0) == ({"f": "scheduled"} if goes else {})
+
+
+SHOWN = ["upload", "owner's rule", "upload, forgotten since the mark"]
+UNSHOWN = ["drain", "stranger's rule", "second upload", "back again", "upload, forgotten", "upload, too old"]
+
+
+@pytest.mark.parametrize("way", [*SHOWN, *UNSHOWN])
+async def test_a_file_with_no_record_goes_only_if_it_is_shown_to_have_been_sent(rig, way):
+    """It came before the mark. Under 0.6, none got a record."""
+    bob = await second_account(rig)
+    await rig.upload("f", "B" if way.startswith(("upload", "back")) else "A")
+    rules = []
+    if way == "second upload":
+        await rig.upload("f", "B")
+        await take_away(rig, "A")
+    for account, store in {
+        "owner's rule": [(1, "B")],
+        "stranger's rule": [(bob.account, "B")],
+        "back again": [(1, "A"), (bob.account, "B")],
+    }.get(way, ()):
+        for rule in rules:
+            await rig.remove_rule(rule)
+        rules = [await add_as(rig, account, "f", store)]
+        async with rig.running():
+            await rig.until_on_disk("f", store)
+    if way == "drain":
+        await rig.db.run(lambda tx: draining.start(tx, "A", "B", move_rules=True, dead=False))
+        await draining.advance(rig.db)
+        async with rig.running():
+            await rig.until_on_disk("f", "B")
+        await expirer.end_moves(rig.db)
+    if way == "upload, forgotten":
+        await forget_history(rig)
+    if way == "upload, too old":
+        await sql(rig, "UPDATE dids SET created_at = created_at - interval '91 days' WHERE name = 'f'")
+    await rig.set("erasure.scratch", "store:B=1d")
+    await scratch.sweep(rig.db)
+    if way.endswith("since the mark"):
+        await forget_history(rig)
+    for rule in rules:
+        await rig.db.run(partial(remove_rule, uuid=rule, author=Author(1, admin=True)))
+    await after(rig, 2)
+    await after(rig, 4)
+    state = await sql(rig, "SELECT state::text FROM all_dids WHERE name = 'f'")
+    assert state == [("erased" if way in SHOWN else "registered",)]
+
+
+async def forget_history(rig):
+    await sql(rig, "DELETE FROM event_batches")
+
+
+async def test_an_order_of_0_6_lapses_if_nothing_shows_that_its_file_was_sent(rig):
+    await rig.upload("f", "A")
+    await rig.set("erasure.scratch", "store:A=10d")
+    assert await after(rig, 11) == {"f": "window"}
+    await sql(rig, "DELETE FROM scratch_origins")
+    await forget_history(rig)
+    await wait_months(rig)
+    assert rig.on_disk("f") and await stages(rig) == {}
+
+
 async def take_away(rig, store):
     """For good: nothing can be written there again."""
     await change_store(rig, store, can_write=False)

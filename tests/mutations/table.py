@@ -2372,9 +2372,21 @@ MUTATIONS = {
     ),
     "mark-takes-what-was-not-sent": Mutation(
         "catalogue/erasure/marked.py",
-        "() if id_ in displaced else places",
+        "places if id_ in sent else ()",
         "places",
         "catalogue/test_scratch.py::test_a_stores_mark_erases_only_what_the_owner_sent_there",
+    ),
+    "shorter-mark-takes-what-was-sent-to-a-longer": Mutation(
+        "catalogue/copies/scratch_origins.py",
+        "elif hastened:",
+        "elif False:",
+        "catalogue/test_scratch.py::test_only_its_owner_can_move_a_file_to_a_mark_with_a_shorter_time",
+    ),
+    "mark-takes-what-came-before-it": Mutation(
+        "catalogue/copies/scratch_origins.py",
+        "shown = await _by_owners_rules(tx, unknown)",
+        "shown = {one.id for one in unknown}",
+        "catalogue/test_scratch.py::test_a_file_with_no_record_goes_only_if_it_is_shown_to_have_been_sent",
     ),
     "short-rule-renews-no-scratch-time": Mutation(
         "catalogue/copies/scratch_origins.py",

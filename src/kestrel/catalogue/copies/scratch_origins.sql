@@ -1,5 +1,20 @@
--- name: displaced
-SELECT file FROM scratch_origins WHERE file = ANY($1::bigint[]) AND NOT sent;
+-- name: recorded
+SELECT file, sent FROM scratch_origins WHERE file = ANY($1::bigint[]);
+
+-- name: arrivals
+-- Where each file was uploaded or registered, and where it was copied to. Only of those whose history is still whole.
+SELECT f.id, came.* FROM dids_of($1::bigint[]) f,
+    LATERAL (SELECT coalesce(array_agg(store) FILTER (WHERE kind <> 'replica.copied'), '{}'),
+                 coalesce(array_agg(store) FILTER (WHERE kind = 'replica.copied'), '{}')
+             FROM events_of(f.id)
+             WHERE kind IN ('replica.written', 'replica.uploaded', 'replica.registered', 'replica.copied')) came
+WHERE f.created_at > catalogue_now() - $2::interval AND f.created_at > (
+    SELECT CASE WHEN trimmed_id = 0 THEN '-infinity' ELSE (
+        SELECT at FROM event_batches WHERE (tx, last_id) > (trimmed_tx, trimmed_id) ORDER BY tx, last_id LIMIT 1) END
+    FROM feed);
+
+-- name: note_shown
+INSERT INTO scratch_origins SELECT unnest($1::bigint[]), true ON CONFLICT DO NOTHING;
 
 -- name: put
 INSERT INTO scratch_origins SELECT * FROM unnest($1::bigint[], $2::boolean[])

@@ -19,9 +19,9 @@ async def due(tx: Tx, ids: Collection[int], *, soon: bool = False) -> dict[int, 
         return {}
     unlocked = (one for one in (await files.look(tx, ids)).values() if soon or not one.locks)
     held = {one.id: one for one in unlocked if one.state is DidState.REGISTERED and one.available}
-    displaced, found = await scratch_origins.displaced(tx, held), {}
+    sent, found = await scratch_origins.were_sent(tx, held), {}
     for id_, file in held.items():
         places = (tx.grid.stores[one.store].name for one in file.replicas if one.state not in DISCARDED)
-        if wait := marks.time_for(file.scope, () if id_ in displaced else places):
+        if wait := marks.time_for(file.scope, places if id_ in sent else ()):
             found[id_] = file, wait
     return {id_: found[id_] for id_, one in (await subjects.load(tx, found)).items() if not one.rules}

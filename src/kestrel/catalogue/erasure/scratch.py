@@ -11,7 +11,7 @@ from collections.abc import AsyncIterator, Collection, Mapping
 from datetime import timedelta
 from functools import partial
 
-from kestrel.catalogue.copies import by_store
+from kestrel.catalogue.copies import by_store, files, scratch_origins
 from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
@@ -41,6 +41,8 @@ async def check_marks(tx: Tx, marks: Marks) -> None:
 
 async def schedule(tx: Tx, ids: list[int]) -> None:
     """A file that has an order already is left to that."""
+    if tx.grid.scratch_stores:
+        await scratch_origins.note_shown(tx, await files.look(tx, await tx.column(SQL.without_origin, ids)))
     if tx.grid[DELETION_PAUSED] or tx.grid.protected:
         return
     found = await marked.due(tx, await tx.column(SQL.without_order, ids))

@@ -4,6 +4,9 @@ SELECT id, name FROM page_of_names($1, $2, $3) ORDER BY name;
 -- name: without_order
 SELECT id FROM unnest($1::bigint[]) id WHERE (SELECT true FROM erasures WHERE did = id) IS NULL;
 
+-- name: without_origin
+SELECT id FROM unnest($1::bigint[]) id WHERE (SELECT true FROM scratch_origins WHERE file = id) IS NULL;
+
 -- name: schedule
 INSERT INTO erasures (did, account, giver, person, cause, held_at, stage, due)
 SELECT did, owner, owner, 'scratch policy', 'held', store, 'scheduled', catalogue_now() + wait
