@@ -241,4 +241,5 @@ with its present status. The rest is as of its time, and [docs/](../docs/archite
 - [A catalogue larger than its memory](larger-than-memory.md)
 - [Files at rest are packed](packs.md)
 - [A second reading of the tests of packs](second-readings/packs.md)
+- [A second reading of the tests of erasures and carousels](second-readings/endings-and-campaigns.md)
 - [A second reading of the tests of bases and parts](second-readings/bases-and-parts.md)

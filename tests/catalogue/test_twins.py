@@ -55,11 +55,14 @@ async def test_an_ended_rule_comes_back_beside_a_twin(rig, way):
     assert await locked_at(rig, "f") == "TU" and (await rig.progress(rule)).state == "OK"
 
 
-@pytest.mark.parametrize("twin", ["own", "own and shorter", "own and unlocked", "another's", "stated", "stuck"])
+@pytest.mark.parametrize(
+    "twin", ["own", "own and shorter", "own and unlocked", "own and erases", "another's", "stated", "stuck"]
+)
 async def test_a_twin_stands_in_only_if_the_same_subscription_made_it_as_good(rig, twin):
     await rig.create("set")
     days, source = 1 if twin == "own and shorter" else 9, "B" if twin == "stuck" else None
     first = rig.request("set", longest("A"), lifetime=days * 86400, source_expression=source)
+    first = replace(first, erases=twin == "own and erases")
     maker = 1 if twin.startswith("own") else 2 if twin == "another's" else None
     only(await rig.db.run(lambda tx: rules.add(tx, [replace(first, subscription=maker)])))
     request = rig.request("set", longest("A"), lifetime=5 * 86400, locked=twin == "own and unlocked")

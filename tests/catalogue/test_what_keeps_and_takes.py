@@ -139,6 +139,9 @@ async def test_a_subscription_to_existing_data_passes_over_what_is_being_erased(
     assert await sql(rig, "SELECT state::text FROM all_dids WHERE name = 'f'") == [
         ("registered" if undone else "erased",)
     ]
+    async with rig.running():
+        await wait_months(rig)
+    assert bool(rig.on_disk("f")) == undone
 
 
 async def test_a_campaign_passes_over_a_dataset_whose_owner_has_said_delete_after(rig):
