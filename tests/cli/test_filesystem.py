@@ -160,6 +160,16 @@ def test_get_delivers_only_checked_bytes(cluster, fs, name, tmp_path, monkeypatc
     assert [one.read_bytes() for one in local.parent.iterdir()] == [DATA]
 
 
+def test_get_writes_through_a_link_or_a_pipe_and_leaves_it_there(fs, name, tmp_path):
+    (link := tmp_path / "link").symlink_to(target := tmp_path / "target")
+    fs.get(f"demo/{name}", str(link))
+    assert link.is_symlink() and target.read_bytes() == DATA
+    os.mkfifo(pipe := tmp_path / "pipe")
+    with open(os.open(pipe, os.O_RDONLY | os.O_NONBLOCK), "rb"):
+        fs.get(f"demo/sub/{name}", str(pipe))
+    assert pipe.is_fifo()
+
+
 @pytest.mark.parametrize("question", ["exists", "lexists", "isfile", "isdir", "glob", "find", "size"])
 def test_no_answer_is_not_an_absence(fs, name, monkeypatch, question):
     def away(*_):

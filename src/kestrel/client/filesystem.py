@@ -12,6 +12,7 @@ import tempfile
 import time
 import zlib
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import nullcontext
 from datetime import UTC, datetime
 from email.utils import parsedate_to_datetime
 from functools import lru_cache, partial
@@ -159,11 +160,12 @@ class KestrelFileSystem(AbstractFileSystem):  # type: ignore[misc]
             Path(lpath).mkdir(parents=True, exist_ok=True)
             return
         callback.set_size(self._copies(did := self._did(rpath)).bytes)
-        if outfile is not None:
+        if outfile is not None or _leads_elsewhere(Path(lpath)):
             with tempfile.TemporaryFile() as whole:
                 self._read(did, whole, moved=callback.relative_update)
                 whole.seek(0)
-                shutil.copyfileobj(whole, outfile)
+                with Path(lpath).open("wb") if outfile is None else nullcontext(outfile) as into:
+                    shutil.copyfileobj(whole, into)
             return
         Path(lpath).parent.mkdir(parents=True, exist_ok=True)
         part = Path(lpath).with_name(f".kestrel-{secrets.token_hex(8)}.part")
@@ -236,6 +238,11 @@ class KestrelFileSystem(AbstractFileSystem):  # type: ignore[misc]
     def blame(self, did: Did, stores: set[str]) -> None:
         self._reader.report((did, store) for store in stores)
         self._demote(did, stores)
+
+
+def _leads_elsewhere(path: Path) -> bool:
+    """A link, a pipe or a device, which must be written to and not replaced."""
+    return path.is_symlink() or (path.exists() and not path.is_file())
 
 
 def _adler32_of(file: IO[bytes]) -> int:
