@@ -1,6 +1,6 @@
 # A cell that is added during a change of the database's password is silent
 
-**Known issue (stuck or slow).** A cell that is added between steps 2 and 3 of a [change of the database's password](deployment.md#rotation) is silent. Calls that need every cell fail until `kestrel upgrade` has run on each machine.
+**Known issue (stuck or slow).** A cell that is added between steps 2 and 3 of a [change of the database's password](../../docs/deployment.md#rotation) is silent. Calls that need every cell fail until `kestrel upgrade` has run on each machine.
 
 **Open.** No fix was tried.
 

@@ -1,6 +1,6 @@
 # An upload whose guard copy is quicker than its sealing is copied back
 
-**Known issue (broken promise).** If an upload's [guard copy](storage.md#guard-copies) ends before its sealing copy, the file is copied back to its own store. Its history may then lack `replica.uploaded`. Nothing is lost.
+**Known issue (broken promise).** If an upload's [guard copy](../../docs/storage.md#guard-copies) ends before its sealing copy, the file is copied back to its own store. Its history may then lack `replica.uploaded`. Nothing is lost.
 
 **Open.** No fix was tried.
 

@@ -1,6 +1,6 @@
 # A take-over fails if the survivor's plan has a password that was not yet admitted
 
-**Known issue (stuck or slow).** If two nodes are lost between steps 1 and 2 of a [change of the database's password](deployment.md#rotation), `kestrel take-over` fails, and the catalogue stays down. No documented step mends that.
+**Known issue (stuck or slow).** If two nodes are lost between steps 1 and 2 of a [change of the database's password](../../docs/deployment.md#rotation), `kestrel take-over` fails, and the catalogue stays down. No documented step mends that.
 
 **Open.** No fix was tried.
 
