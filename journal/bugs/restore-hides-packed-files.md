@@ -14,3 +14,5 @@ By the code, a catalogue that is moved into another order without `kestrel resto
 **Cost:** A restore reads each pack's names and each block's values once more. That was not timed.
 
 **Test:** `tests/catalogue/test_restored_order.py`.
+
+A second reader saw that the later dumps, with which a restore only compares, were left out. They are now treated alike.

@@ -32,7 +32,8 @@ async def database_url(database_url, postgres_server):
 
 
 @pytest.mark.loose
-async def test_packed_files_are_found_by_name_and_by_metadata(rig, postgres_server, tmp_path, monkeypatch):
+@pytest.mark.parametrize("later", [False, True])
+async def test_packed_files_are_found_by_name_and_by_metadata(rig, postgres_server, tmp_path, monkeypatch, later):
     monkeypatch.setattr(metadata_blocks, "RESTS_AFTER", timedelta(0))
     names = [f"{word}.{n}" for n in range(40) for word in WORDS]
     words = dict(zip(await register(rig, names), (name.split(".")[0] for name in names), strict=True))
@@ -43,7 +44,10 @@ async def test_packed_files_are_found_by_name_and_by_metadata(rig, postgres_serv
     before = await rig.db.read(lambda tx: tx.rows(FILES))
     await backup.back_up(rig.config.database_url, folder := tmp_path / "backup", live=False)
     with fresh_database(postgres_server) as url, closing(Database(url)) as db:
-        await restore._load(folder, url, AsyncMock())
+        if later:  # It is only compared with.
+            assert await restore._load_later(folder, url, AsyncMock(), None) is None
+        else:
+            await restore._load(folder, url, AsyncMock())
         await db.refresh_grid()
         assert await db.read(lambda tx: tx.value("SELECT count(*) FROM packs")) > 1
         assert await db.read(lambda tx: tx.rows(FILES)) == before

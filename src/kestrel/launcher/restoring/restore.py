@@ -106,12 +106,20 @@ async def staged_beside(
             raise
 
 
+async def _open(url: str) -> list[str]:
+    """Makes a loaded dump fit to be read. Returns the migrations that it lacked."""
+    migrated = await migrate(url)
+    async with connected(url) as connection:
+        await ordering.follow_database(connection)
+    return migrated
+
+
 async def _load_later(folder: Path, url: str, past: Past, entry: Earlier) -> str | None:
     """Returns why not all of it could be read. It may hold the very damage that is being undone."""
     failure = None
     try:
         await backup.load(folder, url)
-        await migrate(url)
+        await _open(url)
     except (KestrelError, asyncpg.PostgresError) as error:
         failure = str(error).splitlines()[-1]
     return failure if await past.add_later_moment(url, entry) else failure or "It does not say who had access."
@@ -148,9 +156,8 @@ async def _load(folder: Path | None, url: str, set_apart: Callable[[str], Awaita
     """The backup may come from another cluster. Returns the migrations that it lacked."""
     if folder:
         await backup.load(folder, url)
-    migrated = await migrate(url)
+    migrated = await _open(url)
     async with connected(url) as connection:
-        await ordering.follow_database(connection)
         await connection.execute(in_place.UNWATCH)
     await set_apart(url)
     with closing(Database(url, "restore", size=1)) as database:
