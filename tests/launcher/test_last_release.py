@@ -30,7 +30,8 @@ from tests.support.released import (
 LAST_MIGRATION = dict(zip(RELEASES, ("0007", "0067", "0410", "1240", "2020", "4720"), strict=True))
 MOMENTS = """SELECT attrelid::regclass::text, attname FROM pg_attribute JOIN pg_class c ON c.oid = attrelid
     WHERE atttypid = 'timestamptz'::regtype AND relkind = 'r' AND relnamespace = 'public'::regnamespace
-        AND relname !~ '^(clock|clock_gaps|last_changes|migrations|restores|revocations|signing_keys|tokens)$'"""
+        AND relname !~ '^(clock|clock_gaps|last_changes|migrations|restores|revocations|signing_keys|tokens)$'
+        AND relname <> 'present_line'"""  # Those are by the time of day, and nothing waits for them.
 LIKE_THE_OUTAGE = [timedelta(days=45), timedelta(days=100)]
 
 
