@@ -594,7 +594,7 @@ MUTATIONS = {
         "verification/syncing.py",
         "bool(latest and (now := self._has_turn(latest, upload, begun)) and self._is_wanted(latest, now))",
         "True",
-        "transfers/test_synced_uploads.py::test_a_syncer_that_wakes_after_another_has_listed_the_file_does_not_touch_it",
+        "transfers/test_synced_uploads.py::test_a_syncer_that_has_lost_its_turn_does_not_touch_the_file_that_it_opens",
     ),
     "only-the-syncers-check-counts": Mutation(
         "decisions/uploads/attempts.py",

@@ -163,6 +163,18 @@ async def test_a_syncer_that_wakes_after_another_has_listed_the_file_does_not_to
     assert Verb.OPEN in verbs and Verb.TRUNCATE not in verbs and survives(rig, "A", SMALL)
 
 
+async def test_a_syncer_that_has_lost_its_turn_does_not_touch_the_file_that_it_opens(grid, verbs, pause):
+    rig, (reached, go_on) = await grid(A=XROOTD), pause
+    file, upload = await sent(rig)
+    late = asyncio.create_task(rig.checker.claimed(file, upload, None))
+    await reached.wait()
+    await rig.step(file, upload, attempts.SyncSpoilt((await rig.file("f")).still(upload).attempt.syncer, 7))
+    go_on.set()
+    with pytest.raises(Later, match="It changed"):
+        await late
+    assert verbs == [Verb.LOGIN, Verb.OPEN, Verb.CLOSE]
+
+
 async def fall_silent(rig, file, upload):
     await rig.step(file, upload, attempts.Promised())
     await rig.advance(2 * attempts.SYNC_LEASE)
