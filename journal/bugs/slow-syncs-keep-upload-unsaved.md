@@ -2,7 +2,7 @@
 
 **Known issue (stuck or slow).** While each sync at an XRootD fails, or takes longer than 20 s and a second for each 10 MB, an upload there stays pending and gets no guard copy. Each try leaves another copy of it at that store.
 
-**Open.** It came with [one sync for each path](../one-sync.md).
+**Open.** With failing syncs it came with [one sync for each path](../one-sync.md): version 0.6 confirmed the upload by a guard copy in 2 s. With slow ones 0.6 waited too, but made no copies.
 
 **Found by** a model that tested that fix at real XRootD servers.
 
