@@ -182,6 +182,7 @@ with its present status. The rest is as of its time, and [docs/](../docs/archite
 - [The eased tests and untraced runs of 0.4](fault-testing/eased-and-untraced.md)
 - [A second reading of the tests of lists and early refusals](second-readings/lists-and-refusals.md)
 - [A second reading of the tests of take-overs and disks](second-readings/take-over-and-disks.md)
+- [A second reading of the tests of careful sides and of servers that go back](second-readings/going-back.md)
 - [A second reading of the tests of the field's software](second-readings/field.md)
 - [A second reading of the tests of carousels](second-readings/carousels.md)
 - [A second reading of the tests of synced uploads](second-readings/synced-uploads.md)

@@ -55,4 +55,4 @@ A site's own server is spared the statement that 0.6 sent before each commit. A 
 
 ## What it cannot see
 
-Folders that go back with the server, while no process runs on. A daemon's commit that has no event. A loss that only a machine which is down knows of, until that connects.
+[Folders that go back with the server](bugs/server-goes-back-with-its-folder.md), while no process runs on. A daemon's commit that has no event. A loss that only a machine which is down knows of, until that connects.

@@ -251,6 +251,54 @@ async def test_the_folder_knows_a_write_without_events_once_it_is_answered(site,
         assert ((await reconnect(other, site))[0] == "behind") == loses
 
 
+@pytest.mark.parametrize(("lost", "found"), [("events", "behind"), ("resumption", "unknown")])
+async def test_a_process_that_has_only_looked_notices_what_another_wrote_and_the_server_lost(
+    site, monkeypatch, lost, found
+):
+    monkeypatch.setattr("kestrel.catalogue.db.own_server._record", None)
+    monkeypatch.setattr("kestrel.catalogue.db.seen_eras._folder", None)
+    await own_server.prepare(site.url)
+    with closing(Database(site.url)) as db, closing(Database(site.url)) as other:
+        await save(other)
+        site.back_up("standby")
+        if lost == "resumption":
+            await other.run(settings.settle_doubt)
+        await save(other)
+        await db.peek(lambda tx: db.pool.memory.look(tx.connection))
+        site.serve("standby")
+        assert await reconnect(db, site) == (found, True)
+
+
+async def test_a_process_that_has_not_connected_for_a_day_notices_a_lost_write(site, monkeypatch):
+    monkeypatch.setattr("kestrel.catalogue.db.own_server._record", None)
+    monkeypatch.setattr("kestrel.catalogue.db.timekeeping.KEPT_EVERY", 0)
+    await own_server.prepare(site.url)
+    with closing(Database(site.url)) as db, psycopg.connect(site.url, autocommit=True) as behind_its_back:
+        behind_its_back.execute("INSERT INTO signing_keys VALUES ('key', 'pem', now())")
+        await db.refresh_grid()
+        behind_its_back.execute("UPDATE clock SET moment = moment + '1 day'")
+        site.back_up("base")
+        await save(db)
+        site.serve("base")
+        assert await reconnect(db, site) == ("behind", True)
+
+
+async def test_a_restore_by_a_release_that_knows_no_lines_is_not_taken_for_going_back(site, monkeypatch, tmp_path):
+    monkeypatch.setattr("kestrel.catalogue.db.own_server._record", None)
+    monkeypatch.setattr("kestrel.catalogue.db.seen_eras._folder", tmp_path / "eras")
+    await own_server.prepare(site.url)
+    with psycopg.connect(site.url) as connection:
+        connection.execute("INSERT INTO signing_keys VALUES ('key', 'pem', now())")
+    site.back_up("base")
+    with closing(Database(site.url)) as db:
+        await save(db)
+    site.serve("base")
+    with psycopg.connect(site.url) as connection:  # All that 0.6 leaves of its restore.
+        connection.execute("INSERT INTO restores (replaced, at, since) VALUES ('former', wall_clock(), 'epoch')")
+    with closing(Database(site.url)) as upgraded:
+        assert (await reconnect(upgraded, site))[0] != "behind"
+
+
 async def test_a_process_that_waited_for_a_restore_in_place_does_not_doubt_it_again(site, monkeypatch):
     monkeypatch.setattr("kestrel.catalogue.db.own_server._record", None)
     await own_server.prepare(site.url)

@@ -2784,6 +2784,12 @@ MUTATIONS = {
         "pass",
         "launcher/test_own_server.py::test_the_folder_knows_a_write_without_events_once_it_is_answered",
     ),
+    "commits-are-dated-by-no-clock": Mutation(
+        "catalogue/db/acknowledged.py",
+        "commit.number, self.moment",
+        "commit.number, 0",
+        "launcher/test_own_server.py::test_a_process_that_has_not_connected_for_a_day_notices_a_lost_write",
+    ),
     "branches-are-not-remembered": Mutation(
         "catalogue/db/database.py",
         "await branch()",

@@ -25,17 +25,18 @@ from kestrel.catalogue.db.last_commits import Commit
 log = logging.getLogger(__name__)
 
 RUN_BY_KESTREL = "Has had a catalogue."  # The launcher's comment on the role, only on servers of its own.
+# Release 0.6 may have restored it since this one last ran. That begins a line too, and shows only in `restores`.
+_BEGAN = "greatest(began, (SELECT max(at) FROM restores))"
 # Patroni names its servers, and a take-over's heir is told what it lacks in another way.
-STANDING = f"""extract(epoch FROM catalogue_clock())::float8,
-    (SELECT extract(epoch FROM began)::float8 FROM present_line
+STANDING = f"""(SELECT extract(epoch FROM {_BEGAN})::float8 FROM present_line
     WHERE EXISTS (SELECT FROM signing_keys) AND NOT pg_is_in_recovery() AND (EXISTS (SELECT FROM own_server)
         OR current_setting('cluster_name') = '' AND current_setting('kestrel.interim', true) IS NULL
         AND EXISTS (SELECT FROM pg_shdescription WHERE description = '{RUN_BY_KESTREL}')))"""
 # What is remembered of the time before counts no more.
-BEGIN_LINE = "UPDATE present_line SET began = greatest(wall_clock(), began + '1 ms')"
+BEGIN_LINE = f"UPDATE present_line SET began = greatest(wall_clock(), {_BEGAN} + '1 ms')"
 # A session's row is forgotten a day after its last commit, and one that is only closed has the number 0.
-_LACKS = """SELECT EXISTS (
-    SELECT FROM (SELECT extract(epoch FROM began)::float8 AS began FROM present_line) present,
+_LACKS = f"""SELECT EXISTS (
+    SELECT FROM (SELECT extract(epoch FROM {_BEGAN})::float8 AS began FROM present_line) present,
         unnest($1::float8[], $2::uuid[], $3::bigint[], $4::float8[]) seen (line, session, number, not_before)
     WHERE line > began OR line = began AND coalesce(
         (SELECT c.number < seen.number FROM last_commits c WHERE c.session = seen.session AND c.number > 0),
@@ -66,14 +67,15 @@ class Witness:
 
     def __init__(self) -> None:
         self.line: float | None = None  # None if the server is not watched.
-        self._moment, self._start, self._compared_start = 0.0, "", ""
+        self.moment = 0.0  # The catalogue's clock, as it was read just before the latest transaction.
+        self._start = self._compared_start = ""
         self._record: Path | None = None
         self._seen: dict[int, Seen] = {}  # By slot.
         self._sync_is_due = self._has_warned = False
 
-    def recognise(self, cell: int, database: str, start: str, moment: float, line: float | None) -> None:
-        """The last two are the columns of `STANDING`."""
-        self._moment, self.line = moment, line
+    def recognise(self, cell: int, database: str, start: str, line: float | None) -> None:
+        """The last is the value of `STANDING`."""
+        self.line = line
         folder, self._start = seen_eras.beside("commits"), start
         self._record = folder and folder / f"{cell}.{quote(database, safe='')}"
 
@@ -100,7 +102,7 @@ class Witness:
     async def note(self, commit: Commit, line: float, *, synced: bool = False) -> None:
         """One that has taken effect. The record outlives this process at once, and a power cut if it is `synced`."""
         slot = commit.session.int % _SLOTS
-        self._seen[slot] = seen = Seen(line, commit.session.bytes, commit.number, self._moment)
+        self._seen[slot] = seen = Seen(line, commit.session.bytes, commit.number, self.moment)
         if not (record := self._record):
             return
         try:

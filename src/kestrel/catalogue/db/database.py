@@ -365,7 +365,7 @@ class Database:
 
     async def _keep_time(self, connection: asyncpg.Connection) -> None:
         if steady() - self._time_kept > timekeeping.KEPT_EVERY:
-            await self._keeper.keep(connection, self.clock)
+            self.pool.witness.moment = (await self._keeper.keep(connection, self.clock)).timestamp()
             self._time_kept = steady()
 
     def close(self) -> None:

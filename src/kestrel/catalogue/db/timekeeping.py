@@ -2,7 +2,7 @@
 
 import math
 from datetime import UTC, datetime, timedelta
-from typing import NamedTuple
+from typing import NamedTuple, cast
 
 import asyncpg
 
@@ -42,8 +42,8 @@ class Keeper:
         self._lead = math.inf  # The least by which the time that it has rightly counted was ahead of the steady clock.
         self._origin = math.inf  # The server's time of day when the steady clock read zero, at the earliest.
 
-    async def keep(self, connection: asyncpg.Connection, clock: CellClock) -> None:
-        """Outside any transaction."""
+    async def keep(self, connection: asyncpg.Connection, clock: CellClock) -> datetime:
+        """Outside any transaction. Returns the catalogue's time."""
         asked = steady()
         [(now, counted, gained, wall)] = await connection.fetch(_KEEP)
         clock.note_catalogue(now, asked, answered := steady())
@@ -56,6 +56,7 @@ class Keeper:
                 self._lead = rightly - gain - answered * DRIFT
         else:  # A gain may make up for what a step back has lost, but not for an outage.
             self._lead = min(self._lead, rightly - asked * DRIFT + 1.5 * KEPT_EVERY)
+        return cast(datetime, now)
 
 
 async def follow(connection: asyncpg.Connection, clock: CellClock) -> Timeline:
