@@ -7,6 +7,7 @@ from hashlib import md5
 from operator import itemgetter
 
 import pytest
+import requests
 
 from benchmarks import background
 from benchmarks.at_rest import claims, dealing, files
@@ -77,7 +78,9 @@ def test_a_loaded_dataset_has_the_rows_and_directory_entries_of_an_uploaded_one(
     for name in names:
         (tmp_path / name).write_bytes(synthetic.content(name))
     cluster.client.upload([tmp_path / name for name in names], to=stores[0], dataset="real:set", rule=False)
-    cluster.client.add_rule("real:set", where="|".join(stores), copies=2, id=None)
+    rule = {"dids": [{"scope": "real", "name": "set"}], "copies": 2, "rse_expression": "|".join(stores)}
+    token = {"X-Rucio-Auth-Token": cluster.client.token()}  # As Rucio's client does: with no id, and unnumbered.
+    requests.post(f"{cluster.url}/rules/", json=rule, headers=token, verify=cluster.ca_file).raise_for_status()
     cluster.wait_until(lambda: not cluster.sql(UNSETTLED, cell=1))
     uploaded = _sizes(cluster)
     background.load(cluster.database_url, "bulk", [dataset])
