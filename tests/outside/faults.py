@@ -3,6 +3,7 @@
 import random
 import time
 from contextlib import suppress
+from itertools import cycle
 
 import psutil
 
@@ -17,6 +18,7 @@ class Faults:
     def __init__(self, cluster, record, stopping, seed, spared=()):
         self._cluster, self._record, self._stopping = cluster, record, stopping
         self._random, self._spared = random.Random(seed), spared
+        self._silences = cycle([("kill", cluster.held)] * ("catalogue" not in spared) + [("silence", cluster.paused)])
 
     def _wait(self, least, most):
         self._stopping.wait(self._random.uniform(least, most))
@@ -41,7 +43,10 @@ class Faults:
         self._record.add("fault", began, kind=kind, role="store", name=store)
 
     def silence_a_primary(self):
-        """While its standbys are behind with their replay, so that an answer which did not wait for that is stale."""
+        """While its standbys are behind with their replay, so that an answer which did not wait for that is stale.
+
+        It is killed and paused in turn. Only once it is dead may a standby answer.
+        """
         self._wait(5, 12)
         nodes = self._cluster.processes("catalogue")
         if not (primaries := [row for row in nodes if row["primary"]]):
@@ -50,11 +55,13 @@ class Faults:
         replaying = [child for row in nodes if row["cell"] == primary["cell"] for child in _replaying(row["pid"])]
         _tell(replaying, psutil.Process.suspend)
         self._wait(1, 3)
-        with self._cluster.paused(primary["name"]):
+        kind, silenced = next(self._silences)
+        # Another thread may have held the same one, and let it go first.
+        with suppress(FileNotFoundError), silenced(primary["name"]):
             self._wait(0.5, 1)
             _tell(replaying, psutil.Process.resume)
             self._wait(1, 3)
-        self._record.add("fault", began, kind="silence", role="primary", name=primary["name"])
+        self._record.add("fault", began, kind=kind, role="primary", name=primary["name"])
 
     def cut_the_power(self):
         """At the one stand-in that settles."""
