@@ -6,8 +6,8 @@ from functools import partial
 import pytest
 
 from kestrel.catalogue.cells import grid_changes
-from kestrel.catalogue.grid import settings
-from kestrel.catalogue.people import access, accounts, certificates
+from kestrel.catalogue.grid import last_changes, settings
+from kestrel.catalogue.people import access, accounts, certificates, revocations
 from kestrel.model.accounts import Membership
 from kestrel.model.errors import CannotAuthenticate, NotFound
 from tests.support.old_data import migrate_again
@@ -16,6 +16,9 @@ SLASHES, COMMAS, LINK = "/DC=org/CN=Chen", "CN=Chen,DC=org", "1f /CN=Grid"
 AS_THE_LAST_RELEASE = """
     WITH new AS (INSERT INTO identities (name) VALUES ($1) RETURNING id)
     INSERT INTO memberships (identity, account) SELECT new.id, a.id FROM new, accounts a WHERE a.name = $2"""
+REMOVED_BY_THE_LAST_RELEASE = """
+    DELETE FROM memberships USING identities i, accounts a
+    WHERE (identity, account) = (i.id, a.id) AND (i.name, a.name) = ($1, $2)"""
 # Each with whether she may then sign in again.
 WAYS = {
     "revocation": (lambda tx: access.revoke_account(tx, "chen"), True),
@@ -67,3 +70,13 @@ async def test_a_subject_gets_no_password(rig):
     with pytest.raises(NotFound):
         await rig.db.run(partial(access.set_password, identity=SLASHES, password_hash="hash"))
     assert (await rig.db.read(lambda tx: access.find_login(tx, SLASHES, "chen"))).password_hash is None
+
+
+async def test_a_restore_goes_by_the_last_releases_word_in_its_other_spelling(rig):
+    await enter(rig, by_last_release=True)
+    backup = await rig.db.read(revocations.read)
+    await rig.db.run(lambda tx: tx.execute("UPDATE identities SET name = $2 WHERE name = $1", SLASHES, COMMAS))
+    await rig.db.run(lambda tx: tx.execute(REMOVED_BY_THE_LAST_RELEASE, COMMAS, "deputy"))
+    newer = await rig.db.read(revocations.read)
+    for word in newer, newer.only(last_changes.since(backup.changes, newer.changes), backup, ["members"]):
+        assert {account for who, account, _ in word.rows["members"] if who == SLASHES} == {"chen"}

@@ -8,6 +8,8 @@ from collections.abc import Mapping
 from datetime import datetime
 
 from kestrel.catalogue.db.transaction import Tx
+from kestrel.model.accounts import is_x509
+from kestrel.model.subjects import respelt
 
 FIRST_TO_NOTE = "1362_last_changes"
 _ADD = """INSERT INTO last_changes SELECT kind, ARRAY(SELECT jsonb_array_elements_text(key::jsonb)), at
@@ -22,7 +24,12 @@ BEGINNING: Thing = ("restore",)  # With this, they have been noted ever since a 
 async def read(tx: Tx) -> Changes:
     if not await tx.value("SELECT to_regclass('last_changes') IS NOT NULL"):  # An earlier release's catalogue.
         return {}
-    return {(kind, *key): at for kind, key, at in await tx.rows("SELECT kind, key, at FROM last_changes")}
+    changes: dict[Thing, datetime] = {}
+    for kind, key, at in await tx.rows("SELECT kind, key, at FROM last_changes ORDER BY at"):
+        changes[kind, *key] = at
+        if kind == "members" and is_x509(key[0]):  # 0.6 noted a subject as it was entered.
+            changes[kind, respelt(key[0]), *key[1:]] = at
+    return changes
 
 
 async def write(tx: Tx, changes: Changes) -> None:

@@ -14,7 +14,8 @@ from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.grid import careful, last_changes
 from kestrel.catalogue.grid.last_changes import Changes, Thing
 from kestrel.catalogue.people import passwords, registrars
-from kestrel.model.accounts import ROOT
+from kestrel.model.accounts import ROOT, is_x509
+from kestrel.model.subjects import respelt
 
 SQL = statements_beside(__file__)
 
@@ -57,6 +58,9 @@ async def read(tx: Tx) -> Access:
     for kind in (*_KEYED, *_HANDED_ON, "stores"):
         has_it = kind not in _NEEDS or await tx.value(SQL.has_table, _NEEDS[kind])
         rows[kind] = list(map(tuple, await tx.rows(getattr(SQL, kind)))) if has_it else []
+    users = {name for name, _ in rows["passwords"]}
+    for kind in "members", "shut_out_people", "leavers":  # 0.6 kept a subject as it was entered.
+        rows[kind] = [(respelt(who) if is_x509(who) and who not in users else who, *rest) for who, *rest in rows[kind]]
     return Access(await tx.value(SQL.founded_at, ROOT), rows, await last_changes.read(tx))
 
 
