@@ -105,6 +105,7 @@ HARMLESS = {
     "POST /replicas/datasets_bulk": "reads",
     "POST /v1/downloads": "reads",
     "POST /v1/downloads/token": "reads",
+    "POST /v1/downloads/tokens": "reads",
     "POST /v1/rules/progress": "reads",
     "POST /v1/suspects": "only causes a probe",
     "POST /replicas/suspicious": "only causes a probe",

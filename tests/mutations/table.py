@@ -2408,7 +2408,7 @@ MUTATIONS = {
     ),
     "token-outgrows-its-header": skipping(
         "decisions/stores/read_scopes.py",
-        "self._length > ROOM",
+        "self.paths and length > ROOM",
         "unit/test_read_scopes.py::test_files_that_do_not_fit_are_refused_and_no_folder_is_opened",
     ),
     "mixed-bytes-blame-the-last-store": Mutation(

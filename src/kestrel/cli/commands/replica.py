@@ -60,17 +60,23 @@ def urls(dids: tuple[Did, ...], schemes: tuple[str, ...], where: str | None, sit
 @replica.command()
 @click.argument("dids", type=DID, metavar="DID...", nargs=-1, required=True)
 @click.option("--at", "store", metavar="STORE", required=True)
-def token(dids: tuple[Did, ...], store: str) -> None:
+@click.option("--split", is_flag=True, help="Print as many as the files need: on each line a token, then its URLs.")
+def token(dids: tuple[Did, ...], store: str, split: bool) -> None:
     """Print one token that reads all these files at a store, under their unsigned URLs.
 
-    Give it to a job as BEARER_TOKEN. It has room for a few dozen files.
+    Give it to a job as BEARER_TOKEN. It has room for a few dozen files, so more need --split.
     """
     for did in dids if len(dids) > 1 else ():
         connect().get(route("dids", *did))
-    made = connect().post("/v1/downloads/token", {"dids": list(map(str, dids)), "store": store})
-    output.show(made, made["token"])
-    if made["missing"]:
-        output.warn(f"{store} lacks {output.plural(made['missing'], 'file')}, which the token cannot read.")
+    body = {"dids": list(map(str, dids)), "store": store}
+    if split:
+        made = connect().post("/v1/downloads/tokens", body)
+        output.show(made, "\n".join(" ".join([one["token"], *one["urls"].values()]) for one in made))
+    else:
+        made = [connect().post("/v1/downloads/token", body)]
+        output.show(made[0], made[0]["token"])
+    if missing := sum(one["missing"] for one in made):
+        output.warn(f"{store} lacks {output.plural(missing, 'file')}, which the token cannot read.")
         click.get_current_context().exit(Exit.FAILED)
 
 
