@@ -11,6 +11,6 @@
 **Options.** Several tokens do not fit the one variable `BEARER_TOKEN`, so they come only with `--split`. At first large datasets were only refused, which left a job with unsigned URLs no way to read them.
 A trial of the door under TLS would prove only Kestrel's own path to it, and not a job's.
 
-By hand, ROOT 6.40 read a tree by its signed https URL at XRootD 5.9.2, and could not open `roots://`.
+By hand, 1,000 files at a stand-in got 29 tokens in 0.3 s, which read them all. ROOT 6.40 read a tree by its signed https URL at XRootD 5.9.2, and could not open `roots://`.
 
 **Tests.** `tests/unit/test_read_scopes.py`, `tests/drivers/test_read_tokens.py`, and three in `tests/drivers/test_analysts.py`.

@@ -5,7 +5,7 @@ A model that had not written them read the tests that 718c482f, 47c94d59, b8cadf
 | Test | Change | As strict? |
 |---|---|---|
 | Three in `test_callers.py` | They kill the primary where they paused it | Yes, for the new promise, and a new test holds that a paused one gets no stand-in. Look-ups through a pause are given up |
-| `tests/outside --ha` | None, but a paused primary no longer led to a standby's answer, which the run demands | Restored: it kills and pauses the primary in turn |
+| `tests/outside --ha` | None, but a paused primary no longer led to a standby's answer, which the run demands | Restored: it kills and pauses the primary in turn. A run of 45 s had 31 answers of a standby, and the planted `no_replay` is caught |
 | `test_certificates.py`, the revocation list | It also demands that the token ends, and that another's does not | Stricter |
 | `test_no_subject_can_be_spelt_as_another` | Now a property in `test_subjects.py` | Yes |
 | `test_doors.py`, its mutation, and an assertion of `test_streaming.py` | Deleted with the trial of doors | Yes. The assertion that no token goes into `root://` stays |
