@@ -241,6 +241,7 @@ with its present status. The rest is as of its time, and [docs/](../docs/archite
 - [A thousand stores, and separate machines](thousand-stores.md)
 - [A catalogue larger than its memory](larger-than-memory.md)
 - [Files at rest are packed](packs.md)
+- [A second reading of the tests of the upgrade and of receipts](second-readings/upgrade-and-receipts.md)
 - [A second reading of the tests of packs](second-readings/packs.md)
 - [A second reading of the tests of erasures and carousels](second-readings/endings-and-campaigns.md)
 - [A second reading of the tests of bases and parts](second-readings/bases-and-parts.md)

@@ -22,4 +22,4 @@ An expirer of 0.6 adds up notes of reads in whichever cell they lie. Routing the
 ## The guard
 
 `tests/catalogue/test_beside_last_release.py` prepares every named statement of the last release on its own schema and on the expanded one, and today's on the expanded and the final one. It also compares the released migrations' text.
-It sees no statement that Python puts together, and no change of meaning. The live upgrades in `tests/launcher` are for those.
+It sees no statement that Python puts together, no change of meaning, and no [stored JSON](bugs/old-release-cannot-read-longer-arrays.md). The live upgrades in `tests/launcher` are for those.

@@ -100,7 +100,15 @@ async def test_a_cell_that_has_yet_to_migrate_is_only_away(cells, visitor):
     (visit := visits.Visit(visitor.at(1))).hear()
     with pytest.raises(ServiceUnavailable, match=r"Cell 1 .* is being upgraded"):
         await visit.keep_up()
-    assert not await visitor.db.cell(1).commits_promptly()  # So its watch finds it silent.
+    assert not await visitor.db.cell(1).commits_promptly()
+
+    async def is_silent():
+        return visitor.db.cell(1).silent
+
+    watching = asyncio.create_task(visit.watch())
+    await eventually(is_silent)
+    assert watching.cancel()  # It was still waiting for the cell.
+    await asyncio.wait([watching])
     with pytest.raises(Away):
         await visitor.db.glance(1, lambda tx: tx.value("SELECT 1"))
 

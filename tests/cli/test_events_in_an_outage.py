@@ -92,8 +92,8 @@ def test_a_follower_can_begin_while_a_cell_is_away_and_misses_none_of_its_events
             await db.run(work)
 
     def told():
-        rows = cluster.sql("SELECT news FROM bulletins", cell=0)
-        return rows and json.loads(bytes(rows[0]["news"]))[-1]
+        rows = cluster.sql("SELECT head FROM bulletins", cell=0)
+        return rows and rows[0]["head"]
 
     cluster, seen = start_cluster(grid="[stores.A]", cells=2), []
     asyncio.run(tell("long before"))

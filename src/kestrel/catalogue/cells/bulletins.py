@@ -18,7 +18,6 @@ class Bulletin(NamedTuple):
     pulse: Pulse
     moment: datetime  # By the cell's clock.
     same_since: int | None  # As its grid has it.
-    head: str | None = None  # A recent cursor of its feed, from which a follower can begin while the cell is away.
 
 
 class Visitors(NamedTuple):
@@ -36,8 +35,8 @@ async def post(db: Database, pulse: Pulse, head: str | None = None) -> Visitors:
     """Only if the cell can commit."""
     if not await db.commits_promptly():
         return Visitors()
-    news = msgspec.json.encode(Bulletin(pulse, db.clock.now(), db.grid.same_since, head))
-    [row] = await db.cell(0).peek(lambda tx: tx.rows(SQL.post, db.grid.cell, news, SILENCE))
+    news = msgspec.json.encode(Bulletin(pulse, db.clock.now(), db.grid.same_since))
+    [row] = await db.cell(0).peek(lambda tx: tx.rows(SQL.post, db.grid.cell, news, SILENCE, head))
     return Visitors(*row)
 
 
@@ -46,10 +45,10 @@ async def recent(tx: Tx) -> dict[int, tuple[Bulletin, timedelta]]:
     return {cell: (_BULLETIN.decode(news), age) for cell, news, age in await tx.rows(SQL.recent, SILENCE)}
 
 
-async def last(tx: Tx, cell: int) -> Bulletin | None:
-    """However old it is."""
-    news = await tx.value(SQL.last, cell)
-    return _BULLETIN.decode(news) if news else None
+async def last_head(tx: Tx, cell: int) -> str | None:
+    """A cursor of its feed, however old, from which a follower can begin while the cell is away."""
+    head: str | None = await tx.value(SQL.last_head, cell)
+    return head
 
 
 async def note_led(tx: Tx, worker: int, rates: Mapping[int, tuple[float, float]]) -> None:

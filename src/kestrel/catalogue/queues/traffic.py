@@ -44,8 +44,10 @@ def label_of(activity: str) -> str:
 
 def note(tx: Tx, carried: Mapping[Key, Totals]) -> None:
     """Counts attempts in the transaction that ends them. It only appends, so movers never meet on a row."""
-    if copies := [(*key, one.files, one.bytes, one.failed, one.error) for key, one in carried.items()]:
-        tx.defer(SQL.note, [(msgspec.json.encode(copies).decode(),)])
+    if carried:
+        copies = [(*key, one.files, one.bytes) for key, one in carried.items()]
+        failures = [(*key, one.failed, one.error) for key, one in carried.items() if one.failed]
+        tx.defer(SQL.note, [(msgspec.json.encode(copies).decode(), msgspec.json.encode(failures).decode())])
 
 
 async def any_noted(tx: Tx) -> bool:
@@ -55,7 +57,9 @@ async def any_noted(tx: Tx) -> bool:
 async def fold(tx: Tx) -> bool:
     """Adds up the oldest notes. Returns whether more may be waiting."""
     notes = await tx.rows(SQL.take, NOTES_A_FOLD)
-    await _add(tx, [(at, tuple(one[:3]), Totals(*one[3:])) for at, carried in notes for one in carried])
+    copies = [(at, tuple(one[:3]), Totals(*one[3:])) for at, carried, _ in notes for one in carried]
+    failures = [(at, tuple(one[:3]), Totals(0, 0, *one[3:])) for at, _, failed in notes for one in failed]
+    await _add(tx, copies + failures)
     return len(notes) == NOTES_A_FOLD
 
 

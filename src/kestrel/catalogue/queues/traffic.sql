@@ -1,12 +1,12 @@
 -- name: note
-INSERT INTO traffic_batches (carried) SELECT carried::jsonb FROM unnest($1::text[]) carried;
+INSERT INTO traffic_batches (carried, failed) SELECT carried::jsonb, failed::jsonb FROM unnest($1::text[], $2::text[]) new (carried, failed);
 
 -- name: any_noted
 SELECT true FROM traffic_batches ORDER BY id LIMIT 1;
 
 -- name: take
 DELETE FROM traffic_batches WHERE id = ANY(ARRAY(SELECT id FROM traffic_batches ORDER BY id LIMIT $1 FOR UPDATE SKIP LOCKED))
-RETURNING at, carried;
+RETURNING at, carried, failed;
 
 -- name: add
 -- Rows are written in order, so movers that add at once take turns.

@@ -39,7 +39,8 @@ CREATE TABLE traffic_days (
 CREATE TABLE traffic_batches (
     id      bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY,
     at      timestamptz NOT NULL DEFAULT catalogue_now(),
-    carried jsonb NOT NULL  -- Arrays of a source, a destination, an activity, files, bytes, failures and the last error.
+    carried jsonb NOT NULL,  -- Arrays of a source, a destination, an activity, files and bytes.
+    failed  jsonb NOT NULL DEFAULT '[]'  -- Likewise, with failures and the last error in place of the last two.
 ) WITH (vacuum_truncate = false);
 
 -- At each dataset's home. One that was never read has no row.

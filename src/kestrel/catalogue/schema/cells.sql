@@ -38,7 +38,7 @@ CREATE TABLE verdicts (
     vacuum_truncate = false);
 
 -- In cell 0: what each other cell's steward last passed on to the API processes, as a `Bulletin`.
-CREATE TABLE bulletins (cell integer PRIMARY KEY, posted_at timestamptz NOT NULL, news bytea NOT NULL) WITH (fillfactor = 20);
+CREATE TABLE bulletins (cell integer PRIMARY KEY, posted_at timestamptz NOT NULL, news bytea NOT NULL, head text) WITH (fillfactor = 20);
 
 -- In cell 0: what each cell last said of its births and its size, as a `Load`. It only guides where names are born.
 CREATE TABLE cell_loads (cell integer PRIMARY KEY, seen_at timestamptz NOT NULL, load jsonb NOT NULL) WITH (fillfactor = 50);

@@ -86,10 +86,10 @@ async def now(db: Database) -> str:
         try:
             return await own.read(head)
         except ServiceUnavailable:
-            told = await db.cell(0).read(partial(bulletins.last, cell=own.grid.cell)) if own.grid.cell else None
-            if not (told and told.head):
+            told = await db.cell(0).read(partial(bulletins.last_head, cell=own.grid.cell)) if own.grid.cell else None
+            if not told:
                 raise
-            return _parse_cursor(told.head)
+            return _parse_cursor(told)
 
     return _spelt(await db.everywhere(head_of))
 

@@ -56,10 +56,15 @@ async def take(series: Series, url: str, known: list[Base], keep: timedelta, *, 
             [wal] = json.loads(await asyncio.to_thread((draft / _MANIFEST).read_bytes))["WAL-Ranges"]
             start, end = parse_position(wal["Start-LSN"]), parse_position(wal["End-LSN"])
             base = Base(f"{at:%Y%m%dT%H%M%S_%f}", wal["Timeline"], start, end, at, parent.name if parent else "")
-            await asyncio.to_thread(write_private, draft / "base.json", msgspec.json.encode(base))
+            await asyncio.to_thread(write_private, draft / "base.json", label(base))
             await asyncio.to_thread(move_durably, draft, series.bases / base.name)
         finally:
             await asyncio.to_thread(shutil.rmtree, draft, ignore_errors=True)
+
+
+def label(base: Base) -> bytes:
+    """0.6 can read a full base's, and passes over an increment's."""
+    return msgspec.json.encode(base if base.parent else base[:-1])
 
 
 def _sizes(series: Series, known: list[Base]) -> dict[Base, int]:

@@ -15,6 +15,7 @@ from pathlib import Path
 import kestrel
 from kestrel.launcher.directory import Directory
 from kestrel.launcher.processes.roster import STARTED_BY, Entry, Roster, Running, kill
+from kestrel.model.node import FINDER
 from kestrel.net import kept_port
 
 log = logging.getLogger(__name__)
@@ -126,7 +127,8 @@ class Supervisor:
         """
         described = {program.name: program for program in programs}
         if new := [name for name in described if name not in self._programs]:
-            self._chains.setdefault(chain, []).append([asyncio.create_task(self._keep_running(name)) for name in new])
+            stage = [asyncio.create_task(self._keep_running(name), name=name) for name in new]
+            self._chains.setdefault(chain, []).append(stage)
         self._programs |= described
 
     def before_these_stop(self, prelude: Callable[[], Awaitable[None]], chain: int | None = None) -> None:
@@ -154,7 +156,13 @@ class Supervisor:
         self._save()
 
     async def prepare_successor(self) -> None:
-        """It must take over before the loop's next turn."""
+        """It must take over before the loop's next turn.
+
+        It gets no finder, but starts its own. An upgrade back to 0.6 would wait for ever for one to start again.
+        """
+        finders = [name for name, program in self._programs.items() if program.role == FINDER]
+        await _cancel([task for stage in self._chains.get(None, []) for task in stage if task.get_name() in finders])
+        await self.dismiss([FINDER], ())
         while self._spawning:
             await asyncio.sleep(0.01)
         self._roster.ready = False
