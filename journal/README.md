@@ -149,6 +149,7 @@ with its present status. The rest is as of its time, and [docs/](../docs/archite
 
 ## Running a cluster
 
+- [Upgrading from 0.6 with no stop](upgrade-from-0.6.md)
 - [One launcher for a laptop and for a thousand machines](launcher.md)
 - [Failing over in seconds without losing a write](failover.md)
 - [What Kestrel adds to Patroni](beyond-patroni.md)
@@ -172,6 +173,7 @@ with its present status. The rest is as of its time, and [docs/](../docs/archite
 
 ## Looking for faults
 
+- [Every full run of CI](ci-runs.md)
 - [Fault testing](fault-testing.md)
 - [A simulation of the whole system](simulation.md)
 - [The fault test of cells, on separate machines](cells-on-separate-machines.md)

@@ -18,6 +18,7 @@ from collections import Counter
 from copy import copy
 from kestrel.api.cells import name_cells
 from kestrel.api.call import Call
+from kestrel.api.routes.copies import rucio_uploads
 from kestrel.api.table import Who, route
 from kestrel.catalogue.db.across import Crossing
 from kestrel.catalogue.db.directory import Directory
@@ -41,6 +42,14 @@ async def locate(call, names, locate=name_cells.locate):
     return found
 
 name_cells.locate = locate
+
+async def new_upload(call, store, file, new_upload=rucio_uploads._new_upload):
+    if file.name == "ending":
+        ending = "UPDATE dids SET state = 'abandoned' WHERE id = $1"
+        await call.context.db.cell(file.id >> 48).run(lambda tx: tx.execute(ending, file.id))
+    return await new_upload(call, store, file)
+
+rucio_uploads._new_upload = new_upload
 
 def act_as(call, sign_in, act_as=Call.act_as):
     if b"x-stale" in call.request.headers:
@@ -300,6 +309,16 @@ def test_refused_early_paths_leave_a_bounded_number_of_claims(root, urls):
         assert "InsufficientAccountLimit" in reply.text
     if (wasted := claims() - before) > 1000:
         pytest.fail(f"{wasted} claims are left.")
+
+
+def test_a_path_to_write_does_not_bring_back_a_file_that_has_just_ended(root, urls):
+    """It would have the figures that failed, and no MD5."""
+    root.ok("POST", "/accounts/root/scopes/ends")
+    file = {"did": "ends:ending", "bytes": 1, "adler32": "00000001", "md5": "0" * 32}
+    root.ok("POST", "/v1/uploads", {"store": "A", "files": [file]})
+    root.ok("GET", "/rses/A/lfns2pfns", params={"lfn": "ends:ending", "operation": "write"})
+    states = [row for url in urls for row in sql(url, "SELECT state::text FROM dids WHERE name = 'ending'")]
+    assert states == [("abandoned",)]
 
 
 def test_calls_that_are_refused_for_want_of_a_right_claim_nothing(root, urls):
