@@ -120,6 +120,9 @@ with its present status. The rest is as of its time, and [docs/](../docs/archite
 
 ## The API
 
+- [A numbered call acts once](calls-act-once.md)
+- [A change names the state that its preview saw](previews.md)
+- [Registrations end alike](registrations-end-alike.md)
 - [What a look-up may cost](api-hot-path.md)
 - [Pauses that start from nothing](spells.md)
 - [Listing a container by file id](listing-by-id.md)
