@@ -14,12 +14,13 @@ import psutil
 import pytest
 
 import kestrel
+from kestrel.launcher.processes import renewal
 from kestrel.launcher.processes.roster import Roster
 from tests.launcher.test_callers import callers
 from tests.support.cluster import Cluster
 from tests.support.nodes import STEADY_ROLES
 from tests.support.proxy import proxy_before
-from tests.support.released import RELEASE_0_5, ReleasedCluster
+from tests.support.released import RELEASE_0_5, RELEASE_0_6, ReleasedCluster
 
 pytestmark = pytest.mark.slow
 GRID = '[stores.A]\n[stores.B]\n[accounts.root]\nscopes = ["demo"]\nquotas = { "*" = "1TB" }'
@@ -57,7 +58,7 @@ def copy_a_file(cluster, folder, name):
     cluster.client.wait(cluster.client.add_rule(f"demo:of-{name}", where="B").id, timeout=120)
 
 
-@pytest.mark.parametrize("shape", [{"cells": 2}, {"ha": True}], ids=["two cells", "three nodes"])
+@pytest.mark.parametrize("shape", [{"cells": 2}, {"ha": True}, {}], ids=["two cells", "three nodes", "eight cores"])
 def test_a_running_cluster_of_0_5_is_upgraded(tmp_path, shape):
     sizes = {} if shape else {"machine.cores": 8}  # With which 0.5 has more API processes.
     with ReleasedCluster(tmp_path / "cluster", sizes, grid=GRID, commit=RELEASE_0_5, **shape) as cluster:
@@ -81,6 +82,24 @@ def test_a_running_cluster_of_0_5_is_upgraded(tmp_path, shape):
         cluster.wait_until(lambda: (rows := cluster.processes(name)) and rows[0]["pid"] not in servers)
         copy_a_file(cluster, tmp_path, "after")
         cluster.check()
+
+
+def test_no_server_is_restarted_for_the_few_more_connections_that_0_6_lacks(tmp_path):
+    with ReleasedCluster(tmp_path / "cluster", {"machine.cores": 8}, grid=GRID, commit=RELEASE_0_6, cells=2) as cluster:
+        servers = pids(cluster, "catalogue")
+        cluster.use_today()
+        assert cluster.json("upgrade", timeout=400)["finalised"] and pids(cluster, "catalogue") == servers
+        copy_a_file(cluster, tmp_path, "after")
+
+
+def test_upgrades_that_are_given_at_once_take_turns(tmp_path):
+    with Cluster(tmp_path / "cluster", STEADY_ROLES, grid=GRID) as cluster, ThreadPoolExecutor(2) as threads:
+        before = Roster.load(cluster.directory)
+        first = threads.submit(cluster.json, "upgrade", timeout=400)
+        cluster.wait_until(lambda: first.done() or not Roster.load(cluster.directory).ready, every=0.002)
+        before.find_supervisor().send_signal(renewal.SIGNAL)  # While it loads its code.
+        assert cluster.json("upgrade", timeout=400)["finalised"] and first.result()["finalised"]
+        assert Roster.load(cluster.directory).find_supervisor().pid == before.supervisor.pid
 
 
 def make_next_release(folder):
