@@ -43,6 +43,18 @@ def locked_table(cluster, table):
         yield
 
 
+@contextmanager
+def locked_in_new_cell(cluster, table):
+    """Holding a daemon would not do, since nobody waits for one that the operator has stopped."""
+    with locked_table(cluster, "cells"):
+        wait_for_step(cluster, "grid")
+        connection = psycopg.connect(cluster.url_of(1))
+        cluster.wait_until(lambda: connection.execute("SELECT FROM pg_tables WHERE tablename = %s", [table]).rowcount)
+        connection.execute(f"LOCK {table} IN SHARE MODE")
+    with connection:
+        yield
+
+
 def wait_for_step(cluster, words):
     cluster.wait_until(lambda: words in Roster.load(cluster.directory).cells.get(1, ""), 120)
 
@@ -54,7 +66,7 @@ def wait_for_step(cluster, words):
         ("PostgreSQL", unable_to_start, "cell1-catalogue"),
         ("restart", unable_to_start, "catalogue"),
         ("grid", locked_table, "cells"),
-        ("daemons", unable_to_start, "cell1-mover-1"),
+        ("daemons", locked_in_new_cell, "workers"),
     ],
 )
 def test_a_supervisor_that_is_killed_at_any_step_finishes_the_cell_at_its_next_start(
@@ -142,9 +154,9 @@ def test_a_new_cell_that_cannot_start_holds_up_no_start(start_cluster):
 def test_a_killed_command_is_repeated_for_the_same_cell_which_stays_as_it_is_left(start_cluster):
     cluster = start_cluster(grid=GRID, cells=1)
     argv = [sys.executable, "-m", "kestrel", "cell", "add", "--wait"]
-    with unable_to_start(cluster, "cell1-mover-1"), subprocess.Popen(argv, env=cluster.environment) as command:
+    with unable_to_start(cluster, "cell1-catalogue"), subprocess.Popen(argv, env=cluster.environment) as command:
         try:
-            wait_for_step(cluster, "daemons")
+            wait_for_step(cluster, "PostgreSQL")
             assert "is at work" in cluster.cli("cell", "add", check=False).stderr
         finally:
             command.kill()
