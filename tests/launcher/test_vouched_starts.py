@@ -72,6 +72,7 @@ def test_a_directory_that_is_put_back_denies_no_name_and_gives_none_out_again(st
                 # A process that has run on may remember a commit, and then needs no other cell.
                 cluster.wait_until(lambda: says(cluster, f"SELECT FROM this_start WHERE awaited = 1 UNION {CLOSED}"))
         cluster.wait_until(lambda: says(cluster, CLOSED, cell))
+        cluster.wait_until(lambda: says(cluster, "SELECT", 1))  # Cell 0 may have closed before cell 1 was back.
         cluster.cli("backup", tmp_path / "backup")
         cluster.cli("restore", tmp_path / "backup", "--cell", cell, "--yes", timeout=280)
     for caller in callers:
